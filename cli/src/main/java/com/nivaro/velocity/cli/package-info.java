@@ -1,0 +1,5 @@
+/** The {@code velocity} command. */
+@NullMarked
+package com.nivaro.velocity.cli;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,13 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>com.nivaro.velocity</groupId>
+    <artifactId>velocity-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>velocity-protocol</artifactId>
+  <properties>
+    <maven.compiler.release>17</maven.compiler.release>
+  </properties>
+</project>

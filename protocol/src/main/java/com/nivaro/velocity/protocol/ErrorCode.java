@@ -1,0 +1,62 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.Locale;
+
+/** Why a request failed. Only {@link #OUTCOME_UNKNOWN} leaves open whether a write took effect. */
+public enum ErrorCode {
+    INVALID_INPUT(1, 400, false),
+    INVALID_TOKEN(2, 400, false),
+    UNKNOWN_STREAM(3, 404, false),
+    UNKNOWN_KEY_NAME(4, 404, false),
+    UNKNOWN_DECISION(5, 404, false),
+    NOT_FOUND(6, 404, false),
+    TOO_LARGE(7, 413, false),
+    IDENTITY_CONFLICT(8, 422, false),
+    OVERLOADED(9, 429, true),
+    /** This replica does not own the partition. Clients retry elsewhere and report {@link #NO_QUORUM} on timeout. */
+    NOT_OWNER(10, 503, true),
+    /** The connection's shard holds no replica of the partition. Clients reconnect. */
+    WRONG_SHARD(11, 503, true),
+    NO_QUORUM(12, 503, true),
+    POSITION_NOT_REACHED(13, 503, true),
+    OUTCOME_UNKNOWN(14, 504, true),
+    /** The other side has another protocol version or belongs to another cluster. */
+    INCOMPATIBLE(15, 400, false);
+
+    private final int wireCode;
+    private final int httpStatus;
+    private final boolean retryable;
+
+    ErrorCode(int wireCode, int httpStatus, boolean retryable) {
+        this.wireCode = wireCode;
+        this.httpStatus = httpStatus;
+        this.retryable = retryable;
+    }
+
+    public static ErrorCode fromWireCode(int wireCode) {
+        for (ErrorCode code : values()) {
+            if (code.wireCode == wireCode) {
+                return code;
+            }
+        }
+        throw new MalformedDataException("unknown error code %d".formatted(wireCode));
+    }
+
+    public int getWireCode() {
+        return wireCode;
+    }
+
+    public int getHttpStatus() {
+        return httpStatus;
+    }
+
+    /** Returns whether the same request can succeed later. */
+    public boolean isRetryable() {
+        return retryable;
+    }
+
+    /** Returns the name used in JSON and in the docs, such as {@code no_quorum}. */
+    public String getExternalName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

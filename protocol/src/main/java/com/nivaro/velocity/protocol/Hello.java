@@ -1,0 +1,49 @@
+package com.nivaro.velocity.protocol;
+
+/** The first frame on every connection. */
+public record Hello(Role role, int shardIndex) {
+    public static final int PROTOCOL_VERSION = 1;
+
+    private static final int MAGIC = 0x594C4556;
+
+    /** What the connection carries after this frame. */
+    public enum Role {
+        CLIENT('C'),
+        PEER('P'),
+        CHECKPOINT_TRANSFER('T');
+
+        private final char code;
+
+        Role(char code) {
+            this.code = code;
+        }
+    }
+
+    /** Reads a frame's body, and throws {@link VelocityException} if the sender has another protocol version. */
+    public static Hello read(ByteReader reader) {
+        if (reader.readInt() != MAGIC) {
+            throw new MalformedDataException("the first frame does not belong to the Velocity protocol");
+        }
+        int version = reader.readVarInt();
+        if (version != PROTOCOL_VERSION) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "protocol version %d is not supported; this node speaks version %d"
+                            .formatted(version, PROTOCOL_VERSION));
+        }
+        int roleCode = reader.readByte();
+        for (Role role : Role.values()) {
+            if (role.code == roleCode) {
+                return new Hello(role, reader.readVarInt());
+            }
+        }
+        throw new MalformedDataException("unknown connection role %d".formatted(roleCode));
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeInt(MAGIC)
+                .writeVarLong(PROTOCOL_VERSION)
+                .writeByte(role.code)
+                .writeVarLong(shardIndex);
+    }
+}

@@ -1,0 +1,16 @@
+package com.nivaro.velocity.protocol;
+
+/** Limits that clients and nodes both enforce. */
+public final class Limits {
+    /** The UTF-8 size of a key, an event id or an idempotency key. */
+    public static final int MAX_KEY_BYTES = 256;
+
+    public static final int MAX_EVENT_BYTES = 16 * 1024;
+    public static final int MAX_REQUEST_FRAME_BYTES = 64 * 1024;
+    public static final int MAX_OUTCOME_FEED_COUNT = 256;
+    public static final int MAX_PARTITION_COUNT = 4096;
+    public static final long MAX_FUTURE_MILLIS = 10_000;
+    public static final long MAX_TIMEOUT_MILLIS = 600_000;
+
+    private Limits() {}
+}

@@ -1,0 +1,26 @@
+package com.nivaro.velocity.protocol;
+
+/** Writes {@link FrameType#RESPONSE} frames. */
+public final class Responses {
+    public static final int STATUS_OK = 0;
+
+    private Responses() {}
+
+    /** Starts a successful response and returns the offset to pass to {@link ByteWriter#endLengthPrefix}. */
+    public static int beginAnswer(ByteWriter writer, long requestId) {
+        int prefixOffset = FrameType.RESPONSE.beginFrame(writer);
+        writer.writeVarLong(requestId).writeByte(STATUS_OK);
+        return prefixOffset;
+    }
+
+    public static void writeError(ByteWriter writer, long requestId, ErrorCode code, String message) {
+        writeError(writer, requestId, code, message, NodeAddress.NO_NODE, 0);
+    }
+
+    public static void writeError(
+            ByteWriter writer, long requestId, ErrorCode code, String message, int ownerNodeId, long epoch) {
+        int prefixOffset = FrameType.RESPONSE.beginFrame(writer);
+        writer.writeVarLong(requestId).writeByte(code.getWireCode()).writeString(message);
+        writer.writeVarLong(ownerNodeId).writeVarLong(epoch).endLengthPrefix(prefixOffset);
+    }
+}

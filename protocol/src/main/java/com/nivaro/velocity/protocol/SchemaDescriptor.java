@@ -1,0 +1,83 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.List;
+
+/** The names and types that a client needs to encode requests. The index of an element is its id on the wire. */
+public record SchemaDescriptor(long version, List<Stream> streams) {
+    /** The type of a field or parameter. Every type but {@link #STRING} is an integer on the wire. */
+    public enum FieldType {
+        STRING,
+        INT,
+        BOOL,
+        TIMESTAMP
+    }
+
+    /** A field of an event or a parameter of a decision. Only decisions write a {@code mutable} field. */
+    public record Field(String name, FieldType type, boolean required, boolean mutable) {
+        static Field read(ByteReader reader) {
+            String name = reader.readString();
+            String typeName = reader.readString();
+            for (FieldType type : FieldType.values()) {
+                if (type.name().equals(typeName)) {
+                    return new Field(name, type, reader.readBoolean(), reader.readBoolean());
+                }
+            }
+            throw new MalformedDataException("unknown type of field " + name);
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeString(name)
+                    .writeString(type.name())
+                    .writeBoolean(required)
+                    .writeBoolean(mutable);
+        }
+    }
+
+    /** A key with aggregates, whose value is the field {@code fieldId}. */
+    public record Key(String name, int fieldId, List<String> aggregateNames) {
+        static Key read(ByteReader reader) {
+            return new Key(reader.readString(), reader.readVarInt(), reader.readList(ByteReader::readString));
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeString(name)
+                    .writeVarLong(fieldId)
+                    .writeList(aggregateNames, (text, out) -> out.writeString(text));
+        }
+    }
+
+    /** A declared decision. */
+    public record Decision(String name, List<Field> parameters) {
+        static Decision read(ByteReader reader) {
+            return new Decision(reader.readString(), reader.readList(Field::read));
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeString(name).writeList(parameters, Field::write);
+        }
+    }
+
+    /** A stream of events. The first of {@code keys} is the primary key. */
+    public record Stream(String name, List<Field> fields, List<Key> keys, List<Decision> decisions) {
+        static Stream read(ByteReader reader) {
+            return new Stream(
+                    reader.readString(),
+                    reader.readList(Field::read),
+                    reader.readList(Key::read),
+                    reader.readList(Decision::read));
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeString(name).writeList(fields, Field::write).writeList(keys, Key::write);
+            writer.writeList(decisions, Decision::write);
+        }
+    }
+
+    public static SchemaDescriptor read(ByteReader reader) {
+        return new SchemaDescriptor(reader.readVarLong(), reader.readList(Stream::read));
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeVarLong(version).writeList(streams, Stream::write);
+    }
+}

@@ -1,0 +1,59 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The answer to {@link FrameType#STATUS}.
+ *
+ * @param counters named totals and sizes, which add up over the shards of a node
+ */
+public record ShardStatus(List<Replica> replicas, Map<String, Long> counters) {
+    /**
+     * One replica of a partition.
+     *
+     * @param role {@code owner}, {@code follower}, {@code candidate} or {@code unverified}
+     * @param ownerNodeId the owner as this replica knows it, or {@link NodeAddress#NO_NODE}
+     * @param stalenessMillis how long ago the replica was last proven current, or -1 if never
+     * @param problem what an operator should know or do; empty if nothing
+     */
+    public record Replica(
+            int partition,
+            String role,
+            long epoch,
+            int ownerNodeId,
+            long offset,
+            long stalenessMillis,
+            String problem) {
+        static Replica read(ByteReader reader) {
+            return new Replica(
+                    reader.readVarInt(),
+                    reader.readString(),
+                    reader.readVarLong(),
+                    reader.readVarInt(),
+                    reader.readVarLong(),
+                    reader.readSignedVarLong(),
+                    reader.readString());
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeVarLong(partition).writeString(role).writeVarLong(epoch).writeVarLong(ownerNodeId);
+            writer.writeVarLong(offset).writeSignedVarLong(stalenessMillis).writeString(problem);
+        }
+    }
+
+    public static ShardStatus read(ByteReader reader) {
+        List<Replica> replicas = reader.readList(Replica::read);
+        Map<String, Long> counters = new TreeMap<>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            counters.put(reader.readString(), reader.readSignedVarLong());
+        }
+        return new ShardStatus(replicas, counters);
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeList(replicas, Replica::write).writeVarLong(counters.size());
+        counters.forEach((name, value) -> writer.writeString(name).writeSignedVarLong(value));
+    }
+}

@@ -1,0 +1,5 @@
+/** A node process: threads, sockets and disks around the engine. */
+@NullMarked
+package com.nivaro.velocity.server;
+
+import org.jspecify.annotations.NullMarked;
