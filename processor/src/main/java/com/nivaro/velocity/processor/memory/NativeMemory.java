@@ -1,0 +1,111 @@
+package com.nivaro.velocity.processor.memory;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayDeque;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Allocates off-heap blocks. Thread-safe; a block may be used and freed on any thread. Access after {@link #free} is
+ * not detected, so the owner of a block must guard against it.
+ *
+ * <p>Blocks of exactly {@link #HUGE_PAGE_BYTES} come from a reserve whose pages are already mapped, so a large structure
+ * on the data path should be built from that size. Other sizes come from the C library and fault on first access.
+ */
+public final class NativeMemory {
+    public static final int HUGE_PAGE_BYTES = 2 << 20;
+
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int BASE_PAGE_BYTES = 4096;
+
+    /** Freed huge pages beyond this count go back to the C library. */
+    private static final int MAX_RESERVE_PAGES = 512;
+
+    private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
+    private static final ArrayDeque<MemorySegment> RESERVE = new ArrayDeque<>();
+
+    private NativeMemory() {}
+
+    /** Returns a block of {@code byteCount} bytes, aligned to a cache line, with undefined content. */
+    public static MemorySegment allocate(long byteCount) {
+        if (byteCount <= 0) {
+            throw new IllegalStateException("byteCount=%d is not positive".formatted(byteCount));
+        }
+        MemorySegment block = byteCount == HUGE_PAGE_BYTES ? pollReserve() : null;
+        if (block == null) {
+            block = allocateFromSystem(byteCount);
+        }
+        ALLOCATED_BYTES.addAndGet(byteCount);
+        return block;
+    }
+
+    /** As {@link #allocate}, filled with zeros. */
+    public static MemorySegment allocateZeroed(long byteCount) {
+        return allocate(byteCount).fill((byte) 0);
+    }
+
+    /** Releases a whole block that {@link #allocate} returned. Must be called exactly once per block. */
+    public static void free(MemorySegment block) {
+        ALLOCATED_BYTES.addAndGet(-block.byteSize());
+        if (block.byteSize() == HUGE_PAGE_BYTES) {
+            returnToReserve(block);
+        } else {
+            SystemAllocator.freeBlock(block.address());
+        }
+    }
+
+    /** Returns the size of all blocks in use, without the reserve. */
+    public static long getAllocatedBytes() {
+        return ALLOCATED_BYTES.get();
+    }
+
+    /** Returns the size of the free huge pages that this process holds; at most 1 GiB. */
+    public static long getReserveBytes() {
+        synchronized (RESERVE) {
+            return (long) RESERVE.size() * HUGE_PAGE_BYTES;
+        }
+    }
+
+    /**
+     * Maps huge pages until the reserve holds {@code targetBytes} or its maximum. The calling thread takes the page
+     * faults, which can last milliseconds each, so a background thread should call this periodically.
+     */
+    public static void refillReserve(long targetBytes) {
+        long limitBytes = Math.min(targetBytes, (long) MAX_RESERVE_PAGES * HUGE_PAGE_BYTES);
+        while (getReserveBytes() < limitBytes) {
+            MemorySegment page = allocateFromSystem(HUGE_PAGE_BYTES);
+            // The kernel may have fallen back to base pages.
+            for (int offset = 0; offset < HUGE_PAGE_BYTES; offset += BASE_PAGE_BYTES) {
+                page.set(ValueLayout.JAVA_BYTE, offset, (byte) 0);
+            }
+            returnToReserve(page);
+        }
+    }
+
+    private static @Nullable MemorySegment pollReserve() {
+        synchronized (RESERVE) {
+            return RESERVE.pollLast();
+        }
+    }
+
+    private static void returnToReserve(MemorySegment page) {
+        synchronized (RESERVE) {
+            if (RESERVE.size() < MAX_RESERVE_PAGES) {
+                RESERVE.addLast(page);
+                return;
+            }
+        }
+        SystemAllocator.freeBlock(page.address());
+    }
+
+    private static MemorySegment allocateFromSystem(long byteCount) {
+        long alignment = byteCount >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : CACHE_LINE_BYTES;
+        long alignedByteCount = Math.ceilDiv(byteCount, alignment) * alignment;
+        long address = SystemAllocator.allocateAligned(alignment, alignedByteCount);
+        if (alignment == HUGE_PAGE_BYTES) {
+            SystemAllocator.adviseHugePages(address, alignedByteCount);
+        }
+        return MemorySegment.ofAddress(address).reinterpret(byteCount);
+    }
+}
