@@ -1,0 +1,29 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.Position;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The acknowledgement of an event that is durable in two zones.
+ *
+ * @param aggregates the primary key's at {@code position} and {@code asOf}, including the event
+ * @param originalPosition where the event was first applied if it is a duplicate, otherwise null
+ * @param included the answers for {@link AppendOptions#include}, by key name
+ * @param missing the included key names that were not ready by the deadline
+ */
+public record AppendResult(
+        Aggregates aggregates,
+        long asOf,
+        Position position,
+        @Nullable Position originalPosition,
+        Map<String, ReadResult> included,
+        List<String> missing,
+        UUID clusterId)
+        implements Answer {
+    public boolean isDuplicate() {
+        return originalPosition != null;
+    }
+}

@@ -1,0 +1,39 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ShardStatus;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+
+/**
+ * The cluster as one client sees it.
+ *
+ * @param problems what an operator should know or do; empty if the cluster is healthy
+ */
+public record ClusterStatus(
+        UUID clusterId, long schemaVersion, List<Node> nodes, List<Partition> partitions, List<String> problems) {
+    /**
+     * One node.
+     *
+     * @param reachable whether every shard answered
+     * @param counters summed over the shards that answered
+     */
+    public record Node(int id, String zone, String address, boolean reachable, Map<String, Long> counters) {}
+
+    /**
+     * One partition.
+     *
+     * @param ownerNodeId {@link NodeAddress#NO_NODE} if no reachable replica is the owner in {@code epoch}
+     * @param epoch the highest that a reachable replica reports
+     * @param replicas the reachable replicas
+     */
+    public record Partition(int partition, int ownerNodeId, long epoch, List<Replica> replicas) {}
+
+    /** One replica. {@link ShardStatus.Replica} describes the components. */
+    public record Replica(int nodeId, String role, long epoch, long offset, long stalenessMillis, String problem) {}
+
+    public boolean isHealthy() {
+        return problems.isEmpty();
+    }
+}

@@ -1,0 +1,11 @@
+package com.nivaro.velocity.client;
+
+import java.util.List;
+
+/**
+ * A part of a stream's outcome feed.
+ *
+ * @param outcomes in order per partition; empty only if the cursor has reached the end of every partition
+ * @param cursor continues after {@code outcomes}; store it once they are processed
+ */
+public record OutcomePage(List<DecisionResult> outcomes, String cursor) {}

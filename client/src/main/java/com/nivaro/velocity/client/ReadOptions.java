@@ -1,0 +1,65 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Options of a read. Start from {@link #DEFAULTS}, which reflects everything acknowledged before the call.
+ *
+ * @param maxStalenessMillis above 0, a replica that was current this recently answers alone and labels its answer stale
+ * @param minPosition the answer reflects at least this token, or the read fails
+ * @param listSources whether an answer for a secondary key lists the source offsets that it reflects
+ * @param timeout null for the client's timeout
+ * @param pinnedNodeId the only node to ask, with no hedging; {@link NodeAddress#NO_NODE} lets the client choose
+ */
+public record ReadOptions(
+        long maxStalenessMillis,
+        @Nullable Token minPosition,
+        boolean listSources,
+        @Nullable Duration timeout,
+        int pinnedNodeId) {
+    public static final ReadOptions DEFAULTS = new ReadOptions(0, null, false, null, NodeAddress.NO_NODE);
+
+    /** Accepts any staleness, so that only {@code minPosition} constrains the answer. About 35,000 years. */
+    public static final long UNLIMITED_STALENESS_MILLIS = 1L << 50;
+
+    public ReadOptions {
+        if (maxStalenessMillis < 0) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "max_staleness_ms=%d is below the minimum of 0".formatted(maxStalenessMillis));
+        }
+        maxStalenessMillis = Math.min(maxStalenessMillis, UNLIMITED_STALENESS_MILLIS);
+    }
+
+    public ReadOptions withMaxStaleness(Duration maxStaleness) {
+        return withMaxStalenessMillis(TimeUnit.MILLISECONDS.convert(maxStaleness));
+    }
+
+    public ReadOptions withMaxStalenessMillis(long millis) {
+        return new ReadOptions(millis, minPosition, listSources, timeout, pinnedNodeId);
+    }
+
+    /** Adds {@code token} to the minimum positions that are already set. */
+    public ReadOptions withMinPosition(Token token) {
+        Token merged = minPosition == null ? token : minPosition.merge(token);
+        return new ReadOptions(maxStalenessMillis, merged, listSources, timeout, pinnedNodeId);
+    }
+
+    public ReadOptions withSources() {
+        return new ReadOptions(maxStalenessMillis, minPosition, true, timeout, pinnedNodeId);
+    }
+
+    public ReadOptions withTimeout(Duration requestTimeout) {
+        return new ReadOptions(maxStalenessMillis, minPosition, listSources, requestTimeout, pinnedNodeId);
+    }
+
+    public ReadOptions withPinnedNode(int nodeId) {
+        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, nodeId);
+    }
+}

@@ -1,0 +1,63 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.Base64;
+import java.util.function.Function;
+import java.util.zip.CRC32C;
+
+/** The text form of tokens and cursors: URL-safe Base64 of a format byte, a content and the CRC-32C of both. */
+public enum OpaqueText {
+    TOKEN(0x01, "token"),
+    OUTCOME_CURSOR(0x41, "cursor");
+
+    private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
+
+    /** Identifies both the kind of text and the version of its content. */
+    private final int formatCode;
+
+    private final String description;
+
+    OpaqueText(int formatCode, String description) {
+        this.formatCode = formatCode;
+        this.description = description;
+    }
+
+    /** Returns a writer for the content, to pass to {@link #endEncoding}. */
+    public ByteWriter beginEncoding() {
+        return new ByteWriter().writeByte(formatCode);
+    }
+
+    public String endEncoding(ByteWriter writer) {
+        writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()));
+        return ENCODER.encodeToString(writer.toByteArray());
+    }
+
+    /** Decodes {@code text}, or throws {@link ErrorCode#INVALID_TOKEN}. */
+    public <T> T decode(String text, Function<ByteReader, T> contentDecoder) {
+        try {
+            byte[] bytes = Base64.getUrlDecoder().decode(text);
+            int length = bytes.length - Integer.BYTES;
+            if (length < 1
+                    || LittleEndian.getInt(bytes, length) != computeChecksum(bytes, length)
+                    || !ENCODER.encodeToString(bytes).equals(text)) {
+                throw new MalformedDataException("its checksum does not match");
+            }
+            ByteReader reader = new ByteReader(bytes, 0, length);
+            int actualCode = reader.readByte();
+            if (actualCode != formatCode) {
+                throw new MalformedDataException("its format is %d, expected %d".formatted(actualCode, formatCode));
+            }
+            T content = contentDecoder.apply(reader);
+            reader.requireEnd();
+            return content;
+        } catch (IllegalArgumentException | MalformedDataException exception) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_TOKEN, "malformed %s: %s".formatted(description, exception.getMessage()));
+        }
+    }
+
+    private static int computeChecksum(byte[] array, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(array, 0, length);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,137 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/** Minimum offsets in the partitions of one cluster. Immutable. {@link #toString} is opaque and URL-safe. */
+public final class Token {
+    private final UUID clusterId;
+
+    /** Pairs of partition and offset, by rising partition. */
+    private final long[] entries;
+
+    private Token(UUID clusterId, long[] entries) {
+        this.clusterId = clusterId;
+        this.entries = entries;
+    }
+
+    public static Token of(UUID clusterId, Position position) {
+        return new Token(clusterId, new long[] {position.partition(), position.offset()});
+    }
+
+    public static Token of(UUID clusterId, Map<Integer, Long> offsetsByPartition) {
+        long[] entries = new long[2 * offsetsByPartition.size()];
+        int index = 0;
+        for (Map.Entry<Integer, Long> entry : new TreeMap<>(offsetsByPartition).entrySet()) {
+            entries[index++] = entry.getKey();
+            entries[index++] = entry.getValue();
+        }
+        return new Token(clusterId, entries);
+    }
+
+    /** The inverse of {@link #toString}. Throws {@link ErrorCode#INVALID_TOKEN} for any other text. */
+    public static Token parse(String text) {
+        return OpaqueText.TOKEN.decode(text, Token::read);
+    }
+
+    public static Token read(ByteReader reader) {
+        UUID clusterId = new UUID(reader.readLong(), reader.readLong());
+        long[] entries = new long[2 * reader.readCount()];
+        for (int index = 0; index < entries.length; index += 2) {
+            entries[index] = reader.readVarInt();
+            entries[index + 1] = reader.readVarLong();
+            if (entries[index + 1] < 0 || (index > 0 && entries[index] <= entries[index - 2])) {
+                throw new MalformedDataException("partition=%d is out of order, or offset=%d is negative"
+                        .formatted(entries[index], entries[index + 1]));
+            }
+        }
+        return new Token(clusterId, entries);
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
+        writeOffsets(writer);
+    }
+
+    /** Writes {@code [var partition, var offset]}, the minimum positions of a read request. */
+    public void writeOffsets(ByteWriter writer) {
+        writer.writeVarLong(entries.length / 2);
+        for (long value : entries) {
+            writer.writeVarLong(value);
+        }
+    }
+
+    /** Returns a token with the higher offset of each partition. Both tokens must come from one cluster. */
+    public Token merge(Token other) {
+        other.requireClusterId(clusterId);
+        SortedMap<Integer, Long> offsets = getOffsets();
+        other.getOffsets().forEach((partition, offset) -> offsets.merge(partition, offset, Math::max));
+        return of(clusterId, offsets);
+    }
+
+    /** Throws {@link ErrorCode#INVALID_TOKEN} unless the cluster of {@code layout} can have issued this token. */
+    public void requireCluster(ClusterLayout layout) {
+        requireClusterId(layout.getClusterId());
+        if (entries.length > 0 && entries[entries.length - 2] >= layout.getPartitionCount()) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_TOKEN,
+                    "the token names partition=%d, but partition_count=%d"
+                            .formatted(entries[entries.length - 2], layout.getPartitionCount()));
+        }
+    }
+
+    public UUID getClusterId() {
+        return clusterId;
+    }
+
+    /** Returns the offset of {@code partition}, or 0 if this token does not name it. */
+    public long getOffset(int partition) {
+        for (int index = 0; index < entries.length; index += 2) {
+            if (entries[index] == partition) {
+                return entries[index + 1];
+            }
+        }
+        return 0;
+    }
+
+    /** Returns a modifiable copy of the offsets, by partition. */
+    public SortedMap<Integer, Long> getOffsets() {
+        SortedMap<Integer, Long> offsets = new TreeMap<>();
+        for (int index = 0; index < entries.length; index += 2) {
+            offsets.put((int) entries[index], entries[index + 1]);
+        }
+        return offsets;
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof Token token
+                && clusterId.equals(token.clusterId)
+                && Arrays.equals(entries, token.entries);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(clusterId, Arrays.hashCode(entries));
+    }
+
+    @Override
+    public String toString() {
+        ByteWriter writer = OpaqueText.TOKEN.beginEncoding();
+        write(writer);
+        return OpaqueText.TOKEN.endEncoding(writer);
+    }
+
+    private void requireClusterId(UUID expectedClusterId) {
+        if (!clusterId.equals(expectedClusterId)) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_TOKEN,
+                    "the token comes from cluster %s, expected cluster %s".formatted(clusterId, expectedClusterId));
+        }
+    }
+}
