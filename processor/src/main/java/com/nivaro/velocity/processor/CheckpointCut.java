@@ -1,0 +1,17 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.record.RecordGeneration;
+import java.util.List;
+
+/**
+ * What changed in a partition between two checkpoints. Nothing in it is modified after construction, so any thread may
+ * read it until the partition completes the checkpoint.
+ *
+ * @param records the records written since the previous cut; owned and closed by the partition
+ * @param windowChunks opaque window inputs since the previous cut, at most 1 MiB each, replayed in order at start
+ * @param windowExpiryTime the log time from which {@code windowChunks} affect no window and can be deleted
+ * @param logTime the log time at the cut
+ * @param metadata the rest of the partition's state; replaces that of the previous cut
+ */
+public record CheckpointCut(
+        RecordGeneration records, List<byte[]> windowChunks, long windowExpiryTime, long logTime, byte[] metadata) {}

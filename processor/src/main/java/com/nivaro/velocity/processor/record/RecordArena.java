@@ -1,0 +1,147 @@
+package com.nivaro.velocity.processor.record;
+
+import static com.nivaro.velocity.processor.record.BlockPool.BLOCK_BYTES;
+import static com.nivaro.velocity.processor.record.BlockPool.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_CHAR;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
+
+/**
+ * Append-only off-heap storage of records. A record is a u16 key length, an i32 value length, the key and the value,
+ * at an even offset in one block. Its 32-bit reference is the block index followed by half that offset.
+ */
+final class RecordArena {
+    static final int MAX_KEY_BYTES = Character.MAX_VALUE;
+
+    private static final int HEADER_BYTES = Character.BYTES + Integer.BYTES;
+    private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(BLOCK_BYTES) - 1;
+    private static final int MAX_BLOCK_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
+    /** Lets an 8-byte load start anywhere in a key. */
+    private static final int PADDING_BYTES = Long.BYTES;
+
+    private long[] blockAddresses = {};
+    private int[] blockUsedBytes = {};
+    private int blockCount;
+    private int remainingBytes;
+    private int recordCount;
+    private long allocatedBytes;
+
+    /** Copies a record into the arena and returns its reference. */
+    int appendRecord(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+        int recordBytes = getRecordBytes(keyLength, valueLength);
+        if (recordBytes > remainingBytes) {
+            addBlock(recordBytes);
+        }
+        int blockIndex = blockCount - 1;
+        int offset = blockUsedBytes[blockIndex];
+        long address = blockAddresses[blockIndex] + offset;
+        MEMORY.set(JAVA_CHAR, address, (char) keyLength);
+        MEMORY.set(JAVA_INT_UNALIGNED, address + Character.BYTES, valueLength);
+        MemorySegment.copy(key, keyOffset, MEMORY, JAVA_BYTE, address + HEADER_BYTES, keyLength);
+        MemorySegment.copy(value, valueOffset, MEMORY, JAVA_BYTE, address + HEADER_BYTES + keyLength, valueLength);
+        blockUsedBytes[blockIndex] = offset + recordBytes;
+        remainingBytes -= recordBytes;
+        recordCount++;
+        return toReference(blockIndex, offset);
+    }
+
+    /** Returns the reference of every record, in the order of their appends. */
+    int[] listReferences() {
+        int[] references = new int[recordCount];
+        int count = 0;
+        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+            for (int offset = 0; offset < blockUsedBytes[blockIndex]; ) {
+                references[count++] = toReference(blockIndex, offset);
+                long address = blockAddresses[blockIndex] + offset;
+                offset += getRecordBytes(getKeyLength(address), getValueLength(address));
+            }
+        }
+        return references;
+    }
+
+    long getAddress(int reference) {
+        return blockAddresses[reference >>> OFFSET_BITS] + ((reference & ((1 << OFFSET_BITS) - 1)) << 1);
+    }
+
+    long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    boolean hasKey(int reference, byte[] key) {
+        long address = getAddress(reference);
+        long start = getKeyAddress(address);
+        return MemorySegment.mismatch(
+                        MEMORY, start, start + getKeyLength(address), MemorySegment.ofArray(key), 0, key.length)
+                < 0;
+    }
+
+    byte[] copyKey(int reference) {
+        long address = getAddress(reference);
+        return copyBytes(getKeyAddress(address), getKeyLength(address));
+    }
+
+    byte[] copyValue(int reference) {
+        long address = getAddress(reference);
+        return copyBytes(getValueAddress(address), getValueLength(address));
+    }
+
+    void releaseBlocks() {
+        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
+            BlockPool.releaseBlock(blockAddresses[blockIndex], getBlockBytes(blockUsedBytes[blockIndex]));
+        }
+        blockCount = 0;
+        allocatedBytes = 0;
+    }
+
+    static int getKeyLength(long address) {
+        return MEMORY.get(JAVA_CHAR, address);
+    }
+
+    static int getValueLength(long address) {
+        return MEMORY.get(JAVA_INT_UNALIGNED, address + Character.BYTES);
+    }
+
+    static long getKeyAddress(long address) {
+        return address + HEADER_BYTES;
+    }
+
+    static long getValueAddress(long address) {
+        return getKeyAddress(address) + getKeyLength(address);
+    }
+
+    private void addBlock(int recordBytes) {
+        if (blockCount == MAX_BLOCK_COUNT) {
+            throw new IllegalStateException("record generation is full: allocatedBytes=" + allocatedBytes);
+        }
+        if (blockCount == blockAddresses.length) {
+            blockAddresses = Arrays.copyOf(blockAddresses, Math.max(4, blockCount * 2));
+            blockUsedBytes = Arrays.copyOf(blockUsedBytes, blockAddresses.length);
+        }
+        int blockBytes = getBlockBytes(recordBytes);
+        blockAddresses[blockCount++] = BlockPool.acquireBlock(blockBytes);
+        remainingBytes = blockBytes - PADDING_BYTES;
+        allocatedBytes += blockBytes;
+    }
+
+    /** A record that exceeds the standard block gets a block of its exact size. */
+    private static int getBlockBytes(int contentBytes) {
+        return Math.max(BLOCK_BYTES, contentBytes + PADDING_BYTES);
+    }
+
+    private static int getRecordBytes(int keyLength, int valueLength) {
+        return (HEADER_BYTES + keyLength + valueLength + 1) & ~1;
+    }
+
+    private static int toReference(int blockIndex, int offset) {
+        return blockIndex << OFFSET_BITS | offset >>> 1;
+    }
+
+    private static byte[] copyBytes(long address, int length) {
+        byte[] bytes = new byte[length];
+        MemorySegment.copy(MEMORY, JAVA_BYTE, address, bytes, 0, length);
+        return bytes;
+    }
+}

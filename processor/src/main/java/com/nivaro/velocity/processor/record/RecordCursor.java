@@ -1,0 +1,59 @@
+package com.nivaro.velocity.processor.record;
+
+import static com.nivaro.velocity.processor.record.BlockPool.MEMORY;
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+/**
+ * Visits the newest record of each key of a {@link RecordGeneration} in unsigned lexicographic order of the keys. It
+ * starts before the first record, and is valid until the generation is closed. Not thread-safe.
+ */
+public final class RecordCursor {
+    private static final int PREFETCH_COUNT = 32;
+
+    private final RecordGeneration generation;
+    private final RecordArena arena;
+    private final int[] references;
+    private int nextIndex;
+    private int reference;
+
+    /** Keeps the compiler from removing loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSink;
+
+    RecordCursor(RecordGeneration generation, RecordArena arena) {
+        this.generation = generation;
+        this.arena = arena;
+        references = RecordSorter.sortRecords(arena);
+    }
+
+    /** Moves to the next record, or returns false after the last. */
+    public boolean moveToNext() {
+        generation.requireOpen();
+        if (nextIndex == references.length) {
+            return false;
+        }
+        if (nextIndex % PREFETCH_COUNT == 0) {
+            prefetchRecords();
+        }
+        reference = references[nextIndex++];
+        return true;
+    }
+
+    public byte[] getKey() {
+        return arena.copyKey(reference);
+    }
+
+    public byte[] getValue() {
+        return arena.copyValue(reference);
+    }
+
+    private void prefetchRecords() {
+        int sink = 0;
+        for (int i = nextIndex; i < Math.min(references.length, nextIndex + PREFETCH_COUNT); i++) {
+            long address = arena.getAddress(references[i]);
+            // The last byte is usually in a second cache line.
+            sink += MEMORY.get(JAVA_BYTE, RecordArena.getValueAddress(address) + RecordArena.getValueLength(address));
+        }
+        prefetchSink = sink;
+    }
+}
