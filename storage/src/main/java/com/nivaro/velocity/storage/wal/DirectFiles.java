@@ -1,0 +1,71 @@
+package com.nivaro.velocity.storage.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.OpenOption;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** File access that bypasses the page cache where the file system permits it. */
+final class DirectFiles {
+    /** The alignment of every buffer, file offset and length. */
+    static final int BLOCK_BYTES = 4096;
+
+    private static final OpenOption DIRECT = findDirectOption();
+
+    private DirectFiles() {}
+
+    /** Opens {@code path} with {@code O_DIRECT}, or without it on a file system that refuses it. */
+    static FileChannel openDirect(Path path, OpenOption... options) throws IOException {
+        Set<OpenOption> directOptions = new HashSet<>(List.of(options));
+        directOptions.add(DIRECT);
+        try {
+            if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
+                return FileChannel.open(path, directOptions);
+            }
+            return FileChannel.open(path, options);
+        } catch (IOException | UnsupportedOperationException exception) {
+            return FileChannel.open(path, options);
+        }
+    }
+
+    static ByteBuffer allocateAligned(int capacity) {
+        return ByteBuffer.allocateDirect(roundUpToBlock(capacity) + BLOCK_BYTES)
+                .alignedSlice(BLOCK_BYTES)
+                .order(ByteOrder.LITTLE_ENDIAN);
+    }
+
+    static int roundUpToBlock(int length) {
+        return (length + BLOCK_BYTES - 1) & -BLOCK_BYTES;
+    }
+
+    static void writeFully(FileChannel channel, ByteBuffer source, long fileOffset) throws IOException {
+        while (source.hasRemaining()) {
+            fileOffset += channel.write(source, fileOffset);
+        }
+    }
+
+    /** Makes a file's content, or a directory's entries, durable. */
+    static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
+            channel.force(true);
+        }
+    }
+
+    // A direct reference to the class draws a compiler warning that cannot be suppressed.
+    private static OpenOption findDirectOption() {
+        try {
+            return (OpenOption) Class.forName("com.sun.nio.file.ExtendedOpenOption")
+                    .getField("DIRECT")
+                    .get(null);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("the jdk.unsupported module is required for direct I/O", exception);
+        }
+    }
+}

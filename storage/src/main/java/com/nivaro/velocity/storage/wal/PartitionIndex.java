@@ -1,0 +1,169 @@
+package com.nivaro.velocity.storage.wal;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The durable state of one partition's log: its hard state, and the location of each stored entry in 12 bytes. The
+ * writer and recovery both build it by applying records. Thread-safe.
+ */
+final class PartitionIndex {
+    static final int NO_SEGMENT = Integer.MAX_VALUE;
+
+    private static final int INITIAL_CAPACITY = 64;
+    private static final int INTS_PER_ENTRY = 3;
+    private static final int SEGMENT_FIELD = 0;
+    private static final int OFFSET_FIELD = 1;
+    private static final int LENGTH_FIELD = 2;
+
+    /** Where the record of an entry is stored. */
+    record Location(int segmentNumber, int offset, int length) {}
+
+    private final int partition;
+    private final EpochHistory epochs = new EpochHistory();
+
+    /** A ring, addressed by entry index modulo its capacity. */
+    private int[] locations = new int[INITIAL_CAPACITY * INTS_PER_ENTRY];
+
+    private int capacity = INITIAL_CAPACITY;
+    private long firstIndex = 1;
+    private byte[] hardState = {};
+    private boolean lost = true;
+    private long checkpointIndex;
+    private long peerNeededIndex;
+
+    PartitionIndex(int partition, long checkpointIndex) {
+        this.partition = partition;
+        this.checkpointIndex = checkpointIndex;
+    }
+
+    /** Returns false, and changes nothing, if the record continues neither the stored log nor the checkpoint. */
+    synchronized boolean applyRecord(WalRecord record, int segmentNumber, int offset) {
+        switch (record.type()) {
+            case WalRecord.ENTRY -> {
+                if (!moveEnd(record.index() - 1, record.previousEpoch())) {
+                    return false;
+                }
+                appendLocation(record, segmentNumber, offset);
+            }
+            case WalRecord.END_POSITION -> {
+                return moveEnd(record.index(), record.epoch());
+            }
+            case WalRecord.HARD_STATE -> hardState = record.payload();
+            case WalRecord.LOST -> lost = true;
+            case WalRecord.RESTORED -> lost = false;
+            default ->
+                throw new IllegalStateException(
+                        "the write-ahead log has a record of unknown type %d".formatted(record.type()));
+        }
+        return true;
+    }
+
+    /** Discards every entry, and returns false, if the log ends before {@code checkpoint} or conflicts with it. */
+    synchronized boolean alignWithCheckpoint(CheckpointPosition checkpoint) {
+        boolean aligned = epochs.contains(checkpoint.index(), checkpoint.epoch());
+        if (!aligned) {
+            moveEnd(checkpoint.index(), checkpoint.epoch());
+        }
+        return aligned;
+    }
+
+    /** Adds the records that start a segment, which make every earlier record except the entries redundant. */
+    synchronized void addPreamble(List<WalRecord> records) {
+        records.add(WalRecord.createEndPosition(partition, epochs.getLastIndex(), epochs.getLastEpoch()));
+        records.add(WalRecord.createHardState(partition, hardState));
+        records.add(WalRecord.createLossFlag(partition, lost));
+    }
+
+    synchronized List<Location> findLocations(long fromIndex, int maxPayloadBytes) {
+        List<Location> found = new ArrayList<>();
+        long payloadBytes = 0;
+        for (long index = fromIndex; index >= firstIndex && index <= epochs.getLastIndex(); index++) {
+            int slot = getSlot(index, capacity);
+            payloadBytes += locations[slot + LENGTH_FIELD] - WalRecord.HEADER_BYTES;
+            if (payloadBytes > maxPayloadBytes && !found.isEmpty()) {
+                break;
+            }
+            found.add(new Location(
+                    locations[slot + SEGMENT_FIELD], locations[slot + OFFSET_FIELD], locations[slot + LENGTH_FIELD]));
+        }
+        return found;
+    }
+
+    synchronized void releaseEntries(long newCheckpointIndex, long newPeerNeededIndex) {
+        checkpointIndex = Math.max(checkpointIndex, newCheckpointIndex);
+        peerNeededIndex = newPeerNeededIndex;
+    }
+
+    /** Returns the oldest segment that recovery needs, or {@link #NO_SEGMENT}. */
+    synchronized int findUncheckpointedSegment() {
+        return findSegment(checkpointIndex + 1);
+    }
+
+    /** Returns the oldest segment that a peer needs, or {@link #NO_SEGMENT}. */
+    synchronized int findPeerNeededSegment() {
+        return findSegment(peerNeededIndex);
+    }
+
+    synchronized void dropSegmentsBefore(int segmentNumber) {
+        while (findSegment(firstIndex) < segmentNumber) {
+            firstIndex++;
+        }
+    }
+
+    synchronized EpochHistory copyEpochs() {
+        return epochs.copy();
+    }
+
+    synchronized byte[] getHardState() {
+        return hardState;
+    }
+
+    synchronized boolean isLost() {
+        return lost;
+    }
+
+    synchronized void setLost(boolean isLost) {
+        lost = isLost;
+    }
+
+    private int findSegment(long fromIndex) {
+        long index = Math.max(fromIndex, firstIndex);
+        return index > epochs.getLastIndex() ? NO_SEGMENT : locations[getSlot(index, capacity) + SEGMENT_FIELD];
+    }
+
+    // Logs that agree on the epoch at one index agree on everything before it, so a match holds across lost records.
+    private boolean moveEnd(long index, long epoch) {
+        if (epochs.contains(index, epoch)) {
+            epochs.truncateAfter(index);
+            firstIndex = Math.min(firstIndex, index + 1);
+        } else if (index <= checkpointIndex) {
+            epochs.restartAt(index, epoch);
+            firstIndex = index + 1;
+        } else {
+            return false;
+        }
+        return true;
+    }
+
+    private void appendLocation(WalRecord record, int segmentNumber, int offset) {
+        if (record.index() - firstIndex == capacity) {
+            int[] grown = new int[locations.length * 2];
+            for (long index = firstIndex; index < record.index(); index++) {
+                System.arraycopy(
+                        locations, getSlot(index, capacity), grown, getSlot(index, capacity * 2), INTS_PER_ENTRY);
+            }
+            locations = grown;
+            capacity *= 2;
+        }
+        int slot = getSlot(record.index(), capacity);
+        locations[slot + SEGMENT_FIELD] = segmentNumber;
+        locations[slot + OFFSET_FIELD] = offset;
+        locations[slot + LENGTH_FIELD] = record.getStoredBytes();
+        epochs.appendEpoch(record.epoch());
+    }
+
+    private static int getSlot(long index, int ringCapacity) {
+        return (int) (index & (ringCapacity - 1)) * INTS_PER_ENTRY;
+    }
+}

@@ -1,0 +1,153 @@
+package com.nivaro.velocity.storage.wal;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tracks the segments in use, keeps empty ones ready for the writer, and releases those that nobody needs. One thread
+ * calls {@link #maintainSegments}; the other methods are thread-safe.
+ */
+final class SegmentManager {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SegmentManager.class);
+    private static final int READY_SEGMENT_COUNT = 2;
+
+    /** The log takes at most the reciprocal of this of the space that is available to it. */
+    private static final int DISK_SHARE_DIVISOR = 4;
+
+    /** An empty segment, opened for synchronous writes. */
+    record ReadySegment(Segment segment, FileChannel channel) {}
+
+    private final WalOptions options;
+    private final SegmentPool pool;
+    private final FileStore fileStore;
+    private final Collection<PartitionIndex> indexes;
+    private final ConcurrentNavigableMap<Integer, Segment> liveSegments = new ConcurrentSkipListMap<>();
+    private final BlockingQueue<ReadySegment> readySegments = new ArrayBlockingQueue<>(READY_SEGMENT_COUNT);
+    private volatile long sizeLimitBytes;
+    private volatile long spareBytes;
+    private boolean preparationFailing;
+
+    SegmentManager(WalOptions options, SegmentPool pool, List<Segment> segments, Collection<PartitionIndex> indexes)
+            throws IOException {
+        this.options = options;
+        this.pool = pool;
+        this.indexes = indexes;
+        fileStore = Files.getFileStore(options.directory());
+        sizeLimitBytes = options.sizeLimitBytes();
+        segments.forEach(this::publishSegment);
+    }
+
+    /** Prepares a segment on the calling thread, before maintenance has started. */
+    ReadySegment prepareSegment() throws IOException {
+        Segment segment = pool.prepareSegment();
+        return new ReadySegment(
+                segment, DirectFiles.openDirect(segment.path(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC));
+    }
+
+    @Nullable
+    ReadySegment pollReadySegment() {
+        return readySegments.poll();
+    }
+
+    boolean hasReadySegment() {
+        return !readySegments.isEmpty();
+    }
+
+    /** Registers a segment whose preamble is durable, which permits the release of older ones, or updates its size. */
+    void publishSegment(Segment segment) {
+        liveSegments.put(segment.number(), segment);
+    }
+
+    @Nullable
+    Segment findSegment(int number) {
+        return liveSegments.get(number);
+    }
+
+    boolean isSealed(int number) {
+        return number < liveSegments.lastKey();
+    }
+
+    long getBytesFrom(int segmentNumber) {
+        return liveSegments.tailMap(segmentNumber).values().stream()
+                .mapToLong(Segment::sizeBytes)
+                .sum();
+    }
+
+    /** Returns the size of the sealed segments from {@code segmentNumber} on. */
+    long getSealedBytesFrom(int segmentNumber) {
+        return Math.max(0, getBytesFrom(segmentNumber) - getBytesFrom(liveSegments.lastKey()));
+    }
+
+    long getDiskBytes() {
+        return getBytesFrom(0) + spareBytes;
+    }
+
+    long getSizeLimitBytes() {
+        return sizeLimitBytes;
+    }
+
+    void maintainSegments() throws IOException {
+        sizeLimitBytes =
+                Math.min(options.sizeLimitBytes(), (fileStore.getUsableSpace() + getDiskBytes()) / DISK_SHARE_DIVISOR);
+        releaseSegments();
+        if (readySegments.remainingCapacity() > 0) {
+            addReadySegment();
+        }
+        pool.trimFreeFiles(Math.min(sizeLimitBytes / 2, sizeLimitBytes - getBytesFrom(0)));
+        spareBytes = pool.getFreeBytes()
+                + readySegments.stream()
+                        .mapToLong(ready -> ready.segment().sizeBytes())
+                        .sum();
+    }
+
+    void closeReadySegments() throws IOException {
+        for (ReadySegment ready : readySegments) {
+            ready.channel().close();
+        }
+    }
+
+    private void addReadySegment() {
+        try {
+            readySegments.add(prepareSegment());
+            preparationFailing = false;
+        } catch (IOException exception) {
+            // Nothing durable depends on the failed file. The writer extends its current segment meanwhile.
+            if (!preparationFailing) {
+                LOGGER.warn("cannot prepare a segment in {}; retrying: {}", options.directory(), exception.toString());
+            }
+            preparationFailing = true;
+        }
+    }
+
+    private void releaseSegments() throws IOException {
+        // Read first: an entry that the indexes do not have yet is in this segment or a later one.
+        int requiredNumber = liveSegments.lastKey();
+        int peerNeededNumber = requiredNumber;
+        for (PartitionIndex index : indexes) {
+            requiredNumber = Math.min(requiredNumber, index.findUncheckpointedSegment());
+            peerNeededNumber = Math.min(peerNeededNumber, index.findPeerNeededSegment());
+        }
+        long liveBytes = getBytesFrom(0);
+        for (Segment segment : liveSegments.headMap(requiredNumber).values()) {
+            if (segment.number() >= peerNeededNumber && liveBytes <= sizeLimitBytes) {
+                break;
+            }
+            indexes.forEach(index -> index.dropSegmentsBefore(segment.number() + 1));
+            liveSegments.remove(segment.number());
+            pool.recycleSegment(segment);
+            liveBytes -= segment.sizeBytes();
+        }
+    }
+}

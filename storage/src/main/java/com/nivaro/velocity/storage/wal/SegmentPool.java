@@ -1,0 +1,110 @@
+package com.nivaro.velocity.storage.wal;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
+
+/**
+ * Supplies segment files whose blocks are all allocated and written, so that a synchronous write to one needs no
+ * file-system journal commit. It recycles released segments, and fills new files with zeros. Not thread-safe.
+ */
+final class SegmentPool {
+    private static final String FREE_SUFFIX = ".free";
+    private static final int FIRST_SEGMENT_BYTES = 1 << 20;
+    private static final int SEGMENT_GROWTH_FACTOR = 4;
+    private static final int FILL_CHUNK_BYTES = 1 << 20;
+    private static final long FILL_PAUSE_NANOS = 2_000_000;
+
+    private record FreeFile(Path path, long sizeBytes) {}
+
+    private final WalOptions options;
+    private final SecureRandom random = new SecureRandom();
+    private final Deque<FreeFile> freeFiles = new ArrayDeque<>();
+    private final ByteBuffer zeros = DirectFiles.allocateAligned(FILL_CHUNK_BYTES);
+    private int nextNumber = 1;
+    private long nextSizeBytes;
+
+    SegmentPool(WalOptions options) {
+        this.options = options;
+        nextSizeBytes = Math.min(FIRST_SEGMENT_BYTES, options.segmentBytes());
+    }
+
+    /** Adopts the free files of the directory, and returns its segments, oldest first. */
+    List<Segment> loadDirectory() throws IOException {
+        Files.createDirectories(options.directory());
+        DirectFiles.syncPath(options.directory().resolve(".."));
+        List<Segment> segments = new ArrayList<>();
+        try (Stream<Path> paths = Files.list(options.directory())) {
+            for (Path path : paths.sorted().toList()) {
+                Segment segment = Segment.parse(path, Files.size(path));
+                if (segment != null) {
+                    segments.add(segment);
+                    nextNumber = segment.number() + 1;
+                } else if (path.toString().endsWith(FREE_SUFFIX)) {
+                    freeFiles.add(new FreeFile(path, Files.size(path)));
+                }
+            }
+        }
+        return segments;
+    }
+
+    /** Returns an empty segment whose name is durable. The first ones of a run are small, which keeps start-up fast. */
+    Segment prepareSegment() throws IOException {
+        while (!freeFiles.isEmpty() && freeFiles.getFirst().sizeBytes() < nextSizeBytes) {
+            Files.delete(freeFiles.removeFirst().path());
+        }
+        FreeFile file = freeFiles.isEmpty() ? createZeroedFile() : freeFiles.removeFirst();
+        Segment segment = Segment.create(options.directory(), nextNumber++, random.nextLong(), file.sizeBytes());
+        Files.move(file.path(), segment.path(), StandardCopyOption.ATOMIC_MOVE);
+        DirectFiles.syncPath(options.directory());
+        nextSizeBytes = Math.min(nextSizeBytes * SEGMENT_GROWTH_FACTOR, options.segmentBytes());
+        return segment;
+    }
+
+    void recycleSegment(Segment segment) throws IOException {
+        Path freePath = segment.path().resolveSibling(segment.path().getFileName() + FREE_SUFFIX);
+        Files.move(segment.path(), freePath, StandardCopyOption.ATOMIC_MOVE);
+        freeFiles.add(new FreeFile(freePath, segment.sizeBytes()));
+    }
+
+    /** Deletes one free file, if together they exceed {@code limitBytes}. Deleting many at once would delay fsyncs. */
+    void trimFreeFiles(long limitBytes) throws IOException {
+        if (!freeFiles.isEmpty() && getFreeBytes() > limitBytes) {
+            Files.delete(freeFiles.removeFirst().path());
+        }
+    }
+
+    long getFreeBytes() {
+        return freeFiles.stream().mapToLong(FreeFile::sizeBytes).sum();
+    }
+
+    private FreeFile createZeroedFile() throws IOException {
+        Path path = options.directory().resolve("zeroing.tmp");
+        Files.write(path, new byte[0]);
+        try (FileChannel channel = DirectFiles.openDirect(path, StandardOpenOption.WRITE)) {
+            for (long offset = 0; offset < nextSizeBytes; offset += FILL_CHUNK_BYTES) {
+                if (offset > 0) {
+                    LockSupport.parkNanos(FILL_PAUSE_NANOS);
+                }
+                zeros.clear().limit((int) Math.min(FILL_CHUNK_BYTES, nextSizeBytes - offset));
+                DirectFiles.writeFully(channel, zeros, offset);
+            }
+            channel.force(true);
+        } catch (IOException exception) {
+            Files.deleteIfExists(path);
+            throw exception;
+        }
+        return new FreeFile(path, nextSizeBytes);
+    }
+}

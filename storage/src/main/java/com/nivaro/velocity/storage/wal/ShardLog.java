@@ -1,0 +1,73 @@
+package com.nivaro.velocity.storage.wal;
+
+import com.nivaro.velocity.raft.LogStorage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** One shard's access to the write-ahead log. It collects the writes of the shard's partitions into batches. */
+public final class ShardLog {
+    private final WriteAheadLog log;
+    private final Executor shardExecutor;
+    private final Runnable durabilityListener;
+    private final List<PartitionIndex> indexes = new ArrayList<>();
+    private List<WalRecord> openRecords = new ArrayList<>();
+    private long openBytes;
+    private long lastSequence;
+    private long submittedSequence;
+    private volatile long durableSequence;
+
+    ShardLog(WriteAheadLog log, Executor shardExecutor, Runnable durabilityListener) {
+        this.log = log;
+        this.shardExecutor = shardExecutor;
+        this.durabilityListener = durabilityListener;
+    }
+
+    /** Returns the log of {@code partition}. Call it once for each, before the shard starts. */
+    public LogStorage openPartition(int partition) {
+        PartitionIndex index = log.getIndex(partition);
+        indexes.add(index);
+        return new PartitionLog(partition, index, this, log.getMarker(), log.getReader(), shardExecutor);
+    }
+
+    /** Hands the writes since the last call to the writer thread. If its queue is full, they stay for the next call. */
+    public void submitBatch() {
+        if (!openRecords.isEmpty()
+                && log.getCommitLoop().offerBatch(new CommitLoop.Batch(this, openRecords, openBytes, lastSequence))) {
+            submittedSequence = lastSequence;
+            openRecords = new ArrayList<>();
+            openBytes = 0;
+        }
+    }
+
+    public long getDurableSequence() {
+        return durableSequence;
+    }
+
+    public long getSubmittedSequence() {
+        return submittedSequence;
+    }
+
+    /** Returns the size of the sealed segments that cannot be released until this shard's partitions checkpoint. */
+    public long getPinnedBytes() {
+        int oldestNumber = indexes.stream()
+                .mapToInt(PartitionIndex::findUncheckpointedSegment)
+                .min()
+                .orElse(PartitionIndex.NO_SEGMENT);
+        return log.getSegments().getSealedBytesFrom(oldestNumber);
+    }
+
+    long addRecord(WalRecord record) {
+        openRecords.add(record);
+        openBytes += record.getStoredBytes();
+        return ++lastSequence;
+    }
+
+    /** Called only by the writer thread. */
+    void reportDurable(long sequence) {
+        if (sequence > durableSequence) {
+            durableSequence = sequence;
+            durabilityListener.run();
+        }
+    }
+}

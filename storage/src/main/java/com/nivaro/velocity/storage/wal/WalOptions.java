@@ -1,0 +1,21 @@
+package com.nivaro.velocity.storage.wal;
+
+import java.nio.file.Path;
+
+/**
+ * Locations and sizes of a {@link WriteAheadLog}.
+ *
+ * @param markerPath a file that survives a process restart but not a reboot; see {@link MarkerFile#getPath}
+ * @param sizeLimitBytes the size up to which segments are kept for lagging peers; lowered when the disk is short
+ */
+public record WalOptions(Path directory, Path markerPath, int segmentBytes, long sizeLimitBytes) {
+    public static final int DEFAULT_SEGMENT_BYTES = 64 << 20;
+    public static final long DEFAULT_SIZE_LIMIT_BYTES = 8L << 30;
+
+    public WalOptions {
+        if (segmentBytes <= 0 || segmentBytes % DirectFiles.BLOCK_BYTES != 0) {
+            throw new IllegalArgumentException("segmentBytes=%d must be a positive multiple of %d"
+                    .formatted(segmentBytes, DirectFiles.BLOCK_BYTES));
+        }
+    }
+}

@@ -1,0 +1,88 @@
+package com.nivaro.velocity.storage.wal;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One change to a partition's log. Stored as i32 CRC-32C of the rest, i32 payload length, u8 type, i32 partition, i64
+ * index, i64 epoch, i64 previous epoch and the payload, all little-endian.
+ *
+ * @param previousEpoch the epoch of the entry before an {@link #ENTRY}, with which recovery proves that two entries
+ *     belong to the same log
+ */
+record WalRecord(byte type, int partition, long index, long epoch, long previousEpoch, byte[] payload) {
+    /** Replaces every entry at or after its index. */
+    static final byte ENTRY = 1;
+
+    /** The log now ends at this index and epoch. */
+    static final byte END_POSITION = 2;
+
+    static final byte HARD_STATE = 3;
+
+    /** Acknowledged writes may be missing, until a {@link #RESTORED} record follows. */
+    static final byte LOST = 4;
+
+    static final byte RESTORED = 5;
+
+    static final int HEADER_BYTES = 37;
+
+    private static final byte[] NO_PAYLOAD = {};
+
+    static WalRecord createEndPosition(int partition, long index, long epoch) {
+        return new WalRecord(END_POSITION, partition, index, epoch, 0, NO_PAYLOAD);
+    }
+
+    static WalRecord createHardState(int partition, byte[] hardState) {
+        return new WalRecord(HARD_STATE, partition, 0, 0, 0, hardState);
+    }
+
+    static WalRecord createLossFlag(int partition, boolean lost) {
+        return new WalRecord(lost ? LOST : RESTORED, partition, 0, 0, 0, NO_PAYLOAD);
+    }
+
+    /** Reads the record at the position of {@code source}, or returns null if it is damaged. */
+    static @Nullable WalRecord read(ByteBuffer source) {
+        int start = source.position();
+        if (source.remaining() < HEADER_BYTES) {
+            return null;
+        }
+        int expectedChecksum = source.getInt();
+        int payloadLength = source.getInt();
+        if (payloadLength < 0
+                || payloadLength > source.limit() - start - HEADER_BYTES
+                || expectedChecksum != computeRecordChecksum(source, start, payloadLength)) {
+            return null;
+        }
+        WalRecord record = new WalRecord(
+                source.get(),
+                source.getInt(),
+                source.getLong(),
+                source.getLong(),
+                source.getLong(),
+                new byte[payloadLength]);
+        source.get(record.payload);
+        return record;
+    }
+
+    static int computeChecksum(ByteBuffer buffer, int offset, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(buffer.slice(offset, length));
+        return (int) checksum.getValue();
+    }
+
+    int getStoredBytes() {
+        return HEADER_BYTES + payload.length;
+    }
+
+    void write(ByteBuffer target) {
+        int start = target.position();
+        target.putInt(0).putInt(payload.length).put(type).putInt(partition);
+        target.putLong(index).putLong(epoch).putLong(previousEpoch).put(payload);
+        target.putInt(start, computeRecordChecksum(target, start, payload.length));
+    }
+
+    private static int computeRecordChecksum(ByteBuffer buffer, int start, int payloadLength) {
+        return computeChecksum(buffer, start + Integer.BYTES, HEADER_BYTES - Integer.BYTES + payloadLength);
+    }
+}

@@ -1,0 +1,174 @@
+package com.nivaro.velocity.storage.wal;
+
+import com.nivaro.velocity.raft.RecoveredLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/** The durable log of all partitions of a node. Thread-safe. */
+public final class WriteAheadLog implements AutoCloseable {
+    private static final long MAINTENANCE_INTERVAL_NANOS = 20_000_000;
+
+    private final Map<Integer, PartitionIndex> indexes;
+    private final Map<Integer, RecoveredLog> recoveredLogs;
+    private final MarkerFile marker;
+    private final SegmentManager segments;
+    private final GroupWriter writer;
+    private final CommitLoop commitLoop;
+    private final EntryReader reader;
+    private final ExecutorService writerThread;
+    private final ExecutorService maintenanceThread;
+    private volatile boolean closed;
+
+    private interface IoTask {
+        void runTask() throws IOException;
+    }
+
+    private WriteAheadLog(
+            WalOptions options,
+            Map<Integer, CheckpointPosition> checkpoints,
+            Thread.UncaughtExceptionHandler failureHandler)
+            throws IOException {
+        SegmentPool pool = new SegmentPool(options);
+        WalRecovery recovery = new WalRecovery(checkpoints);
+        List<Segment> usedSegments = new ArrayList<>();
+        for (Segment segment : pool.loadDirectory()) {
+            if (recovery.scanSegment(segment)) {
+                usedSegments.add(segment);
+            } else {
+                pool.recycleSegment(segment);
+            }
+        }
+        marker = MarkerFile.open(options.markerPath());
+        recoveredLogs = new ConcurrentHashMap<>(recovery.completeRecovery(marker));
+        indexes = recovery.getIndexes();
+        segments = new SegmentManager(options, pool, usedSegments, indexes.values());
+        writer = new GroupWriter(segments, indexes, marker, recovery.getLastSequence());
+        commitLoop = new CommitLoop(writer);
+        reader = new EntryReader(segments, createThreadFactory("wal-reader", failureHandler));
+        writerThread = Executors.newSingleThreadExecutor(createThreadFactory("wal-writer", failureHandler));
+        maintenanceThread = Executors.newSingleThreadExecutor(createThreadFactory("wal-segments", failureHandler));
+    }
+
+    /**
+     * Recovers the log in {@code options.directory()}, or creates it.
+     *
+     * @param checkpoints the durable checkpoint of each partition of this node
+     * @param failureHandler told of a failed write or fsync, after which no write becomes durable; it must stop the node
+     */
+    public static WriteAheadLog open(
+            WalOptions options,
+            Map<Integer, CheckpointPosition> checkpoints,
+            Thread.UncaughtExceptionHandler failureHandler)
+            throws IOException {
+        WriteAheadLog log = new WriteAheadLog(options, checkpoints, failureHandler);
+        startTask(log.writerThread, log.commitLoop::runLoop);
+        startTask(log.maintenanceThread, log::maintainSegments);
+        return log;
+    }
+
+    /** Returns what recovery found for {@code partition}, once. */
+    public RecoveredLog takeRecoveredLog(int partition) {
+        return requirePartition(recoveredLogs.remove(partition), partition);
+    }
+
+    /**
+     * Returns a handle for one shard's thread.
+     *
+     * @param shardExecutor runs read callbacks on that thread
+     * @param durabilityListener run on the writer thread once for each group commit with writes of the shard
+     */
+    public ShardLog openShard(Executor shardExecutor, Runnable durabilityListener) {
+        return new ShardLog(this, shardExecutor, durabilityListener);
+    }
+
+    /** Returns the configured size limit, or less if the disk is short. */
+    public long getSizeLimitBytes() {
+        return segments.getSizeLimitBytes();
+    }
+
+    public void addCounters(Map<String, Long> counters) {
+        counters.put("wal_disk_bytes", segments.getDiskBytes());
+        counters.put("wal_written_bytes", writer.getWrittenBytes());
+        counters.put("wal_fsync_count", writer.getSyncCount());
+        counters.put("wal_fsync_nanos", writer.getSyncNanos());
+    }
+
+    /** Makes the submitted writes durable, and stops the threads. */
+    @Override
+    public void close() throws IOException {
+        closed = true;
+        commitLoop.requestStop();
+        writerThread.close();
+        maintenanceThread.close();
+        reader.close();
+        writer.close();
+        segments.closeReadySegments();
+    }
+
+    PartitionIndex getIndex(int partition) {
+        return requirePartition(indexes.get(partition), partition);
+    }
+
+    MarkerFile getMarker() {
+        return marker;
+    }
+
+    GroupWriter getWriter() {
+        return writer;
+    }
+
+    EntryReader getReader() {
+        return reader;
+    }
+
+    CommitLoop getCommitLoop() {
+        return commitLoop;
+    }
+
+    SegmentManager getSegments() {
+        return segments;
+    }
+
+    private void maintainSegments() throws IOException {
+        while (!closed) {
+            segments.maintainSegments();
+            LockSupport.parkNanos(MAINTENANCE_INTERVAL_NANOS);
+        }
+    }
+
+    private static <T> T requirePartition(@Nullable T value, int partition) {
+        if (value == null) {
+            throw new IllegalStateException(
+                    "partition=%d is not in the log, or was already taken".formatted(partition));
+        }
+        return value;
+    }
+
+    private static void startTask(Executor executor, IoTask task) {
+        executor.execute(() -> {
+            try {
+                task.runTask();
+            } catch (IOException exception) {
+                throw new UncheckedIOException("write-ahead log I/O failed", exception);
+            }
+        });
+    }
+
+    private static ThreadFactory createThreadFactory(String name, Thread.UncaughtExceptionHandler failureHandler) {
+        return Thread.ofPlatform()
+                .name(name)
+                .daemon()
+                .uncaughtExceptionHandler(failureHandler)
+                .factory();
+    }
+}
