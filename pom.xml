@@ -238,5 +238,17 @@
         </plugins>
       </build>
     </profile>
+    <!-- bin/velocity compiles into its own directory, so that its unchecked classes never satisfy a checked build. -->
+    <profile>
+      <id>jars</id>
+      <activation>
+        <property>
+          <name>velocity.jars</name>
+        </property>
+      </activation>
+      <build>
+        <directory>${project.basedir}/target/quick</directory>
+      </build>
+    </profile>
   </profiles>
 </project>
