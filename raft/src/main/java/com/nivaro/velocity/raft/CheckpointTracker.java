@@ -1,0 +1,62 @@
+package com.nivaro.velocity.raft;
+
+/** Releases the entries that a checkpoint covers, and fetches a peer's checkpoint when entries are gone. */
+final class CheckpointTracker {
+    private final LogStorage storage;
+    private final RaftHost host;
+    private final RaftOptions options;
+    private long checkpointIndex;
+    private long peerNeededIndex = 1;
+    private long releasedCheckpointIndex;
+    private long releasedNeededIndex = 1;
+    private boolean isFetching;
+    private long nextFetchNanos;
+
+    CheckpointTracker(long checkpointIndex, LogStorage storage, RaftHost host, RaftOptions options) {
+        this.checkpointIndex = checkpointIndex;
+        this.storage = storage;
+        this.host = host;
+        this.options = options;
+    }
+
+    long getPeerNeededIndex() {
+        return peerNeededIndex;
+    }
+
+    void setPeerNeededIndex(long index) {
+        peerNeededIndex = index;
+    }
+
+    void onCheckpointDurable(long index) {
+        checkpointIndex = Math.max(checkpointIndex, index);
+        releaseEntries();
+    }
+
+    void releaseEntries() {
+        long neededIndex = Math.min(peerNeededIndex, checkpointIndex + 1);
+        if (checkpointIndex != releasedCheckpointIndex || neededIndex != releasedNeededIndex) {
+            releasedCheckpointIndex = checkpointIndex;
+            releasedNeededIndex = neededIndex;
+            storage.releaseEntries(checkpointIndex, neededIndex);
+        }
+    }
+
+    boolean isFetching() {
+        return isFetching;
+    }
+
+    void startFetch(int sourceNodeId, long activeNanos) {
+        if (!isFetching && activeNanos >= nextFetchNanos) {
+            isFetching = true;
+            host.fetchCheckpoint(sourceNodeId);
+        }
+    }
+
+    void finishFetch(long activeNanos) {
+        if (!isFetching) {
+            throw new IllegalStateException("no checkpoint fetch is in progress");
+        }
+        isFetching = false;
+        nextFetchNanos = activeNanos + options.electionTimeoutNanos();
+    }
+}

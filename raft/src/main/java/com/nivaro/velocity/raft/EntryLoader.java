@@ -1,0 +1,54 @@
+package com.nivaro.velocity.raft;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Supplies the entries for one peer: from memory, or else through one background read at a time. */
+final class EntryLoader {
+    private final ReplicaContext context;
+    private List<LogEntry> loadedEntries = List.of();
+    private boolean isReading;
+    private long missingIndex;
+
+    EntryLoader(ReplicaContext context) {
+        this.context = context;
+    }
+
+    /** Returns whether the entry at {@code index} is known to be gone, so that the peer needs a checkpoint. */
+    boolean isMissing(long index) {
+        return index <= Math.max(missingIndex, context.log.getBaseIndex());
+    }
+
+    /** Returns a batch from {@code firstIndex}, which exists and is not missing, or null while it is being read. */
+    @Nullable
+    EntryBatch loadBatch(long firstIndex) {
+        RaftLog log = context.log;
+        int maxBytes = context.options.sizeLimits().batchBytes();
+        List<LogEntry> entries = loadedEntries;
+        loadedEntries = List.of();
+        if (firstIndex >= log.getFirstMemoryIndex()) {
+            entries = log.listEntries(firstIndex, maxBytes);
+        } else if (entries.isEmpty() || entries.getFirst().index() != firstIndex) {
+            startRead(firstIndex, maxBytes);
+            return null;
+        }
+        return new EntryBatch(log.getPosition(firstIndex - 1), entries);
+    }
+
+    private void startRead(long firstIndex, int maxBytes) {
+        if (isReading) {
+            return;
+        }
+        isReading = true;
+        // Entries that have left memory are committed and durable; later ones may be replaced during the read.
+        long stableCount = context.log.getFirstMemoryIndex() - firstIndex;
+        context.storage.readEntries(firstIndex, maxBytes, entries -> {
+            isReading = false;
+            loadedEntries = entries.subList(0, (int) Math.min(entries.size(), stableCount));
+            if (entries.isEmpty()) {
+                missingIndex = Math.max(missingIndex, firstIndex);
+            }
+            context.requestPoll();
+        });
+    }
+}

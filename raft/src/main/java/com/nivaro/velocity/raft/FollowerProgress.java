@@ -1,0 +1,183 @@
+package com.nivaro.velocity.raft;
+
+import com.nivaro.velocity.raft.Message.Acknowledgement;
+import com.nivaro.velocity.raft.Message.Append;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's stream of entries to one follower.
+ *
+ * <p>Every message names the entry before it, so a loss makes the follower reject the next message, at the latest a
+ * heartbeat. The owner then starts a new session from the follower's hint.
+ */
+final class FollowerProgress {
+    private record InFlightBatch(long lastIndex, int byteCount) {}
+
+    final int nodeId;
+    final int mask;
+
+    private final ReplicaContext context;
+    private final RaftLog log;
+    private final EntryLoader loader;
+    private final ArrayDeque<InFlightBatch> inFlightBatches = new ArrayDeque<>();
+    private long inFlightBytes;
+    private long session = 1;
+    private long firstValidSession = 1;
+    private long nextIndex;
+    private long neededIndex;
+    private long verifiedMatchIndex;
+    private long echoedRound;
+    private long verifiedContactNanos;
+    private boolean isPaused;
+    private boolean isEligible;
+    private long followerIncarnation;
+    private long followerRound;
+    private boolean isAnswerDue;
+    private long sentCommitIndex;
+    private long lastSendNanos;
+
+    FollowerProgress(ReplicaContext context, int nodeId) {
+        this.context = context;
+        this.nodeId = nodeId;
+        log = context.log;
+        mask = context.configuration.getMask(nodeId);
+        loader = new EntryLoader(context);
+        nextIndex = log.getLastIndex() + 1;
+        neededIndex = context.checkpoints.getPeerNeededIndex();
+        verifiedContactNanos = context.activeNanos;
+        lastSendNanos = context.nowNanos;
+    }
+
+    /** Returns the last index that counts toward a commit. */
+    long getVerifiedMatchIndex() {
+        return verifiedMatchIndex;
+    }
+
+    long getEchoedRound() {
+        return echoedRound;
+    }
+
+    long getNeededIndex() {
+        return neededIndex;
+    }
+
+    /** Returns how long ago the follower last answered as a verified replica. */
+    long getSilenceNanos() {
+        return context.activeNanos - verifiedContactNanos;
+    }
+
+    boolean canTakeOver() {
+        return isEligible && getSilenceNanos() < context.options.electionTimeoutNanos() / 2;
+    }
+
+    /** Drops what an earlier incarnation acknowledged, including its acknowledgements that are still in transit. */
+    void forgetAcknowledgements() {
+        firstValidSession = ++session;
+        verifiedMatchIndex = 0;
+        isEligible = false;
+    }
+
+    void receiveAcknowledgement(Acknowledgement acknowledgement) {
+        long matchIndex = acknowledgement.matchIndex();
+        if (acknowledgement.session() < firstValidSession || matchIndex > log.getLastIndex()) {
+            return;
+        }
+        isPaused = acknowledgement.hasFlag(Acknowledgement.PAUSED);
+        isEligible = acknowledgement.hasFlag(Acknowledgement.ELIGIBLE);
+        if (acknowledgement.hasFlag(Acknowledgement.VERIFIED)) {
+            verifiedMatchIndex = Math.max(verifiedMatchIndex, matchIndex);
+            echoedRound = Math.max(echoedRound, acknowledgement.ownerRound());
+            verifiedContactNanos = context.activeNanos;
+            if (acknowledgement.incarnation() != followerIncarnation
+                    || acknowledgement.followerRound() > followerRound) {
+                followerIncarnation = acknowledgement.incarnation();
+                followerRound = acknowledgement.followerRound();
+                isAnswerDue |= acknowledgement.hasFlag(Acknowledgement.URGENT);
+            }
+        }
+        if (acknowledgement.session() == session) {
+            if (acknowledgement.hasFlag(Acknowledgement.REJECTED)) {
+                restartStream(acknowledgement.hint());
+            }
+            nextIndex = Math.max(nextIndex, matchIndex + 1);
+            neededIndex = Math.max(neededIndex, matchIndex + 1);
+        }
+        while (!inFlightBatches.isEmpty() && inFlightBatches.getFirst().lastIndex() <= matchIndex) {
+            inFlightBytes -= inFlightBatches.removeFirst().byteCount();
+        }
+    }
+
+    /**
+     * Sends at most one message, and returns when the next is due.
+     *
+     * @param flags of {@link Append}; if any is set, a message is sent even without entries
+     * @param canProveRounds whether the commit index covers every earlier epoch
+     */
+    long sendAppend(int flags, boolean canProveRounds) {
+        long nowNanos = context.nowNanos;
+        EntryBatch batch = takeBatch();
+        if (batch == null && flags == 0 && !(isAnswerDue && canProveRounds) && nowNanos < getCommitDeadlineNanos()) {
+            return getCommitDeadlineNanos();
+        }
+        boolean needsCheckpoint = loader.isMissing(nextIndex);
+        if (batch == null) {
+            batch = new EntryBatch(needsCheckpoint ? log.getLastPosition() : log.getPosition(nextIndex - 1), List.of());
+        }
+        context.rounds.startPiggybackedRound(nowNanos);
+        context.send(
+                nodeId,
+                new Append(
+                        context.getEpoch(),
+                        flags,
+                        session,
+                        log.getCommitIndex(),
+                        context.checkpoints.getPeerNeededIndex(),
+                        needsCheckpoint ? nextIndex : 0,
+                        context.rounds.getStartedRound(),
+                        followerIncarnation,
+                        canProveRounds ? followerRound : 0,
+                        batch));
+        isAnswerDue &= !canProveRounds;
+        sentCommitIndex = log.getCommitIndex();
+        lastSendNanos = nowNanos;
+        return canSendEntries() ? nowNanos : Long.MAX_VALUE;
+    }
+
+    private long getCommitDeadlineNanos() {
+        boolean isUseful = sentCommitIndex < Math.min(log.getCommitIndex(), nextIndex - 1);
+        return isUseful ? lastSendNanos + context.options.commitDelayNanos() : Long.MAX_VALUE;
+    }
+
+    private boolean canSendEntries() {
+        return nextIndex <= log.getLastIndex()
+                && !isPaused
+                && inFlightBytes < context.options.sizeLimits().inFlightBytes()
+                && !loader.isMissing(nextIndex)
+                && context.host.isWritable(nodeId);
+    }
+
+    private @Nullable EntryBatch takeBatch() {
+        EntryBatch batch = canSendEntries() ? loader.loadBatch(nextIndex) : null;
+        if (batch != null) {
+            int byteCount = batch.countBytes();
+            inFlightBatches.addLast(new InFlightBatch(batch.getLastIndex(), byteCount));
+            inFlightBytes += byteCount;
+            nextIndex = batch.getLastIndex() + 1;
+        }
+        return batch;
+    }
+
+    private void restartStream(LogPosition hint) {
+        session++;
+        nextIndex = Math.max(0, log.findPossibleMatch(hint)) + 1;
+        neededIndex = nextIndex;
+        verifiedMatchIndex = Math.min(verifiedMatchIndex, nextIndex - 1);
+        // Batches before nextIndex have arrived but may not be durable; they still count, which bounds the follower's
+        // unsynced entries.
+        while (!inFlightBatches.isEmpty() && inFlightBatches.getLast().lastIndex() >= nextIndex) {
+            inFlightBytes -= inFlightBatches.removeLast().byteCount();
+        }
+    }
+}

@@ -1,0 +1,103 @@
+package com.nivaro.velocity.raft;
+
+import com.nivaro.velocity.raft.Message.Acknowledgement;
+import com.nivaro.velocity.raft.Message.Append;
+import org.jspecify.annotations.Nullable;
+
+/** A follower's side of replication within one epoch. It sends at most one acknowledgement per poll. */
+final class FollowerRole {
+    private final ReplicaContext context;
+    private final RaftLog log;
+    private long session;
+    private long matchIndex;
+    private long ownerRound;
+    private long acknowledgedIndex;
+    private boolean isAnswerDue;
+    private boolean wasPaused;
+    private boolean hasDiverged;
+    private @Nullable LogPosition rejectionHint;
+
+    FollowerRole(ReplicaContext context) {
+        this.context = context;
+        log = context.log;
+    }
+
+    /** Returns whether the owner's log contradicts an entry that was committed here, as after accepted data loss. */
+    boolean hasDiverged() {
+        return hasDiverged;
+    }
+
+    /** Forgets how far the log matches the owner's, because it was changed by other means. */
+    void forgetMatch() {
+        matchIndex = 0;
+    }
+
+    void receiveAppend(int ownerNodeId, Append append) {
+        if (append.session() > session) {
+            session = append.session();
+            rejectionHint = null;
+        }
+        ownerRound = Math.max(ownerRound, append.ownerRound());
+        isAnswerDue |= append.hasFlag(Append.URGENT);
+        context.checkpoints.setPeerNeededIndex(append.peerNeededIndex());
+
+        switch (log.merge(append.batch())) {
+            case ACCEPTED -> matchIndex = Math.max(matchIndex, append.batch().getLastIndex());
+            case REJECTED -> reject(ownerNodeId, append);
+            case DIVERGED -> hasDiverged = true;
+        }
+        if (hasDiverged) {
+            return;
+        }
+        log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
+        // This replica and the owner were both in this epoch after the round started, and they are a majority.
+        if (context.isVerified && matchIndex > 0 && append.followerIncarnation() == context.incarnation) {
+            context.rounds.recordProof(append.followerRound(), append.commitIndex());
+        }
+    }
+
+    void sendAcknowledgement(int ownerNodeId) {
+        boolean isUrgent = context.rounds.startDueRound(context.nowNanos);
+        long durableMatchIndex = Math.min(matchIndex, log.getDurableIndex());
+        RaftOptions.SizeLimits limits = context.options.sizeLimits();
+        long backlogBytes = log.getCommitIndex() > log.getAppliedIndex() ? log.getUnappliedBytes() : 0;
+        boolean isPaused = backlogBytes > limits.backlogBytes();
+        if (hasDiverged
+                || !(isUrgent || isAnswerDue || durableMatchIndex > acknowledgedIndex || isPaused != wasPaused)) {
+            return;
+        }
+        context.rounds.startPiggybackedRound(context.nowNanos);
+        boolean isEligible = context.canCampaign() && backlogBytes <= limits.inFlightBytes();
+        int flags = (isUrgent ? Acknowledgement.URGENT : 0)
+                | (rejectionHint != null ? Acknowledgement.REJECTED : 0)
+                | (context.isVerified ? Acknowledgement.VERIFIED : 0)
+                | (isPaused ? Acknowledgement.PAUSED : 0)
+                | (isEligible ? Acknowledgement.ELIGIBLE : 0);
+        context.send(
+                ownerNodeId,
+                new Acknowledgement(
+                        context.getEpoch(),
+                        flags,
+                        session,
+                        durableMatchIndex,
+                        rejectionHint != null ? rejectionHint : LogPosition.START,
+                        ownerRound,
+                        context.incarnation,
+                        context.rounds.getStartedRound()));
+        acknowledgedIndex = durableMatchIndex;
+        wasPaused = isPaused;
+        isAnswerDue = false;
+        rejectionHint = null;
+    }
+
+    private void reject(int ownerNodeId, Append append) {
+        if (append.session() != session) {
+            return;
+        }
+        rejectionHint = log.findHint(append.batch().previous());
+        isAnswerDue = true;
+        if (append.missingIndex() > log.getCommitIndex()) {
+            context.checkpoints.startFetch(ownerNodeId, context.activeNanos);
+        }
+    }
+}

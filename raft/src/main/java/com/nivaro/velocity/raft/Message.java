@@ -1,0 +1,230 @@
+package com.nivaro.velocity.raft;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+
+/** A message between the replicas of a partition: a type byte, the sender's epoch, then the record's components. */
+sealed interface Message {
+    long epoch();
+
+    void write(ByteWriter writer);
+
+    static Message read(ByteReader reader) {
+        int type = reader.readByte();
+        long epoch = readNumber(reader);
+        Message message = switch (type) {
+            case Append.TYPE -> Append.read(epoch, reader);
+            case Acknowledgement.TYPE -> Acknowledgement.read(epoch, reader);
+            case VoteRequest.TYPE ->
+                new VoteRequest(epoch, reader.readBoolean(), reader.readLong(), LogPosition.read(reader));
+            case Vote.TYPE -> new Vote(epoch, reader.readBoolean(), reader.readLong());
+            case EpochNotice.TYPE -> new EpochNotice(epoch);
+            case VerifyRequest.TYPE -> new VerifyRequest(epoch, reader.readLong());
+            case VerifyResponse.TYPE ->
+                new VerifyResponse(epoch, reader.readLong(), reader.readBoolean(), LogPosition.read(reader));
+            case CopyRequest.TYPE -> new CopyRequest(epoch, LogPosition.read(reader));
+            case CopyResponse.TYPE ->
+                new CopyResponse(epoch, LogPosition.read(reader), readNumber(reader), EntryBatch.read(reader, epoch));
+            default -> throw new MalformedDataException("raft message type=%d is unknown".formatted(type));
+        };
+        reader.requireEnd();
+        return message;
+    }
+
+    /** Reads an index, epoch or counter, which must leave room for arithmetic without overflow. */
+    static long readNumber(ByteReader reader) {
+        long value = reader.readVarLong();
+        if (value >>> 62 != 0) {
+            throw new MalformedDataException("value=%s exceeds 62 bits".formatted(Long.toUnsignedString(value)));
+        }
+        return value;
+    }
+
+    /**
+     * From the owner: entries, or a heartbeat if there are none.
+     *
+     * @param session rises whenever the owner restarts the stream of entries, so that it can ignore older rejections
+     * @param peerNeededIndex the lowest index that some replica still needs
+     * @param missingIndex if not 0, the follower needs this entry, and the owner no longer has it
+     * @param ownerRound the owner's latest freshness round
+     * @param followerRound the latest round of {@code followerIncarnation}, proven at {@code commitIndex}; or 0
+     */
+    record Append(
+            long epoch,
+            int flags,
+            long session,
+            long commitIndex,
+            long peerNeededIndex,
+            long missingIndex,
+            long ownerRound,
+            long followerIncarnation,
+            long followerRound,
+            EntryBatch batch)
+            implements Message {
+        static final int TYPE = 1;
+
+        /** The follower answers at once, without waiting for its fsync. */
+        static final int URGENT = 1;
+
+        /** The owner hands over: the follower starts an election without PreVote. */
+        static final int CAMPAIGN = 2;
+
+        static Append read(long epoch, ByteReader reader) {
+            return new Append(
+                    epoch,
+                    reader.readByte(),
+                    readNumber(reader),
+                    readNumber(reader),
+                    readNumber(reader),
+                    readNumber(reader),
+                    readNumber(reader),
+                    reader.readLong(),
+                    readNumber(reader),
+                    EntryBatch.read(reader, epoch));
+        }
+
+        boolean hasFlag(int flag) {
+            return (flags & flag) != 0;
+        }
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeByte(flags).writeVarLong(session);
+            writer.writeVarLong(commitIndex).writeVarLong(peerNeededIndex).writeVarLong(missingIndex);
+            writer.writeVarLong(ownerRound).writeLong(followerIncarnation).writeVarLong(followerRound);
+            batch.write(writer);
+        }
+    }
+
+    /**
+     * From a follower.
+     *
+     * @param matchIndex the follower's log equals the owner's and is durable up to here
+     * @param hint if {@link #REJECTED}, the follower's last entry that may match
+     */
+    record Acknowledgement(
+            long epoch,
+            int flags,
+            long session,
+            long matchIndex,
+            LogPosition hint,
+            long ownerRound,
+            long incarnation,
+            long followerRound)
+            implements Message {
+        static final int TYPE = 2;
+
+        /** The owner answers {@code followerRound} at once. */
+        static final int URGENT = 1;
+
+        /** An append of this session did not continue the follower's log. */
+        static final int REJECTED = 2;
+
+        static final int VERIFIED = 4;
+
+        /** The follower has a backlog to apply: the owner sends no entries. */
+        static final int PAUSED = 8;
+
+        /** The follower could take over and serve at once. */
+        static final int ELIGIBLE = 16;
+
+        static Acknowledgement read(long epoch, ByteReader reader) {
+            return new Acknowledgement(
+                    epoch,
+                    reader.readByte(),
+                    readNumber(reader),
+                    readNumber(reader),
+                    LogPosition.read(reader),
+                    readNumber(reader),
+                    reader.readLong(),
+                    readNumber(reader));
+        }
+
+        boolean hasFlag(int flag) {
+            return (flags & flag) != 0;
+        }
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeByte(flags);
+            hint.write(writer.writeVarLong(session).writeVarLong(matchIndex));
+            writer.writeVarLong(ownerRound).writeLong(incarnation).writeVarLong(followerRound);
+        }
+    }
+
+    /** Asks for a vote in {@code epoch} or, as a PreVote, whether one would be granted in the next epoch. */
+    record VoteRequest(long epoch, boolean isPreVote, long incarnation, LogPosition last) implements Message {
+        static final int TYPE = 3;
+
+        @Override
+        public void write(ByteWriter writer) {
+            last.write(writer.writeByte(TYPE)
+                    .writeVarLong(epoch)
+                    .writeBoolean(isPreVote)
+                    .writeLong(incarnation));
+        }
+    }
+
+    /** Grants a {@link VoteRequest}. A refusal is not sent. */
+    record Vote(long epoch, boolean isPreVote, long candidateIncarnation) implements Message {
+        static final int TYPE = 4;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeBoolean(isPreVote).writeLong(candidateIncarnation);
+        }
+    }
+
+    /** Tells an owner or candidate that its epoch is over. */
+    record EpochNotice(long epoch) implements Message {
+        static final int TYPE = 5;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch);
+        }
+    }
+
+    /** From an unverified replica; the nonce is its incarnation. */
+    record VerifyRequest(long epoch, long nonce) implements Message {
+        static final int TYPE = 6;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce);
+        }
+    }
+
+    /** The sender's state when it saw {@code nonce}, sent once that state is durable. */
+    record VerifyResponse(long epoch, long nonce, boolean isLost, LogPosition last) implements Message {
+        static final int TYPE = 7;
+
+        @Override
+        public void write(ByteWriter writer) {
+            last.write(
+                    writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce).writeBoolean(isLost));
+        }
+    }
+
+    /** From an unverified replica without an owner; {@code hint} is its last entry that may match. */
+    record CopyRequest(long epoch, LogPosition hint) implements Message {
+        static final int TYPE = 8;
+
+        @Override
+        public void write(ByteWriter writer) {
+            hint.write(writer.writeByte(TYPE).writeVarLong(epoch));
+        }
+    }
+
+    /** Part of a log that ends at {@code last}; {@code missingIndex} is as in {@link Append}. */
+    record CopyResponse(long epoch, LogPosition last, long missingIndex, EntryBatch batch) implements Message {
+        static final int TYPE = 9;
+
+        @Override
+        public void write(ByteWriter writer) {
+            last.write(writer.writeByte(TYPE).writeVarLong(epoch));
+            batch.write(writer.writeVarLong(missingIndex));
+        }
+    }
+}

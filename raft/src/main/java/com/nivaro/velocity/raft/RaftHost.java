@@ -1,0 +1,29 @@
+package com.nivaro.velocity.raft;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+
+/** The effects of a {@link RaftReplica}. Every call is on the replica's thread, and none may block. */
+public interface RaftHost {
+    /** Returns the buffer for the body of one message, which may be lost, duplicated or reordered. */
+    ByteWriter beginMessage(int nodeId);
+
+    void endMessage(int nodeId);
+
+    /** Returns false while the link is down or its buffer is full. The replica then sends no entries. */
+    boolean isWritable(int nodeId);
+
+    /** Applies a committed entry, in index order. Its commands start at {@code offset} in {@code payload}. */
+    void applyEntry(long index, long epoch, byte[] payload, int offset);
+
+    /**
+     * Reports the owner, or {@code NO_NODE} if it is unknown. Called before any apply that follows a loss of
+     * ownership.
+     */
+    void onOwnerChanged(int ownerNodeId, long epoch);
+
+    /**
+     * Starts to copy a checkpoint at or after the applied index. The host answers with exactly one {@link
+     * RaftReplica#installCheckpoint} or {@link RaftReplica#onCheckpointFetchFailed}; nothing is applied in between.
+     */
+    void fetchCheckpoint(int sourceNodeId);
+}

@@ -1,0 +1,397 @@
+package com.nivaro.velocity.raft;
+
+import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.raft.Message.Acknowledgement;
+import com.nivaro.velocity.raft.Message.Append;
+import com.nivaro.velocity.raft.Message.CopyRequest;
+import com.nivaro.velocity.raft.Message.CopyResponse;
+import com.nivaro.velocity.raft.Message.EpochNotice;
+import com.nivaro.velocity.raft.Message.VerifyRequest;
+import com.nivaro.velocity.raft.Message.VerifyResponse;
+import com.nivaro.velocity.raft.Message.Vote;
+import com.nivaro.velocity.raft.Message.VoteRequest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One replica of a partition's Raft group. The leader is called the owner, and the term the epoch.
+ *
+ * <p>It is confined to one thread. The caller passes input in, then calls {@link #poll}, also after a {@link
+ * LogStorage} callback; effects go to {@link RaftHost} and {@link LogStorage}.
+ */
+public final class RaftReplica {
+    /** The bytes at the start of each payload that belong to this module. */
+    public static final int PAYLOAD_HEADER_BYTES = 1;
+
+    /** The value of {@link #getFreshInstantNanos} before any round is confirmed. */
+    public static final long NEVER = Long.MIN_VALUE;
+
+    private final ReplicaContext context;
+    private final RaftLog log;
+    private final Election election;
+    private final Handover handover;
+    private final Verification verification;
+    private final LogCopy logCopy;
+    private final Map<Integer, Long> answeredNonceByPeer = new HashMap<>();
+    private FollowerRole follower;
+    private @Nullable OwnerRole owner;
+    private long deadlineNanos;
+
+    /** Creates a replica whose state is at {@code checkpoint}. Each start needs a new {@code randomSeed}. */
+    public RaftReplica(
+            int nodeId,
+            List<Member> initialVoters,
+            int preferredOwnerId,
+            LogPoint checkpoint,
+            RecoveredLog recoveredLog,
+            LogStorage storage,
+            RaftHost host,
+            RaftOptions options,
+            long randomSeed,
+            long nowNanos) {
+        Configuration configuration = checkpoint.configuration().length == 0
+                ? new Configuration(initialVoters)
+                : Configuration.decode(checkpoint.configuration());
+        context = new ReplicaContext(
+                nodeId,
+                configuration,
+                preferredOwnerId,
+                checkpoint,
+                recoveredLog,
+                storage,
+                host,
+                options,
+                randomSeed,
+                nowNanos);
+        log = context.log;
+        election = new Election(context);
+        handover = new Handover(context);
+        verification = new Verification(context);
+        logCopy = new LogCopy(context);
+        follower = new FollowerRole(context);
+    }
+
+    /** Handles a peer's message. A {@link MalformedDataException} leaves the replica unchanged. */
+    public void receiveMessage(int fromNodeId, ByteReader body, long nowNanos) {
+        if (fromNodeId == context.nodeId || context.configuration.getMask(fromNodeId) == 0) {
+            throw new MalformedDataException("fromNodeId=%d is not a peer of this replica".formatted(fromNodeId));
+        }
+        Message message = Message.read(body);
+        beginInput(nowNanos);
+        if (message.epoch() > getEpoch()) {
+            context.saveHardState(new HardState(
+                    message.epoch(), NO_NODE, context.getHardState().isLost()));
+            becomeFollower();
+        }
+        boolean isCurrent = message.epoch() == getEpoch();
+        switch (message) {
+            case Append append when isCurrent -> receiveAppend(fromNodeId, append);
+            case Acknowledgement acknowledgement -> {
+                if (isCurrent && owner != null) {
+                    owner.getFollower(fromNodeId).receiveAcknowledgement(acknowledgement);
+                }
+            }
+            case VoteRequest request when isCurrent -> election.receiveVoteRequest(fromNodeId, request);
+            case Vote vote when isCurrent -> election.receiveVote(fromNodeId, vote);
+            case Append _, VoteRequest _ -> context.send(fromNodeId, new EpochNotice(getEpoch()));
+            case Vote _, EpochNotice _ -> {}
+            case VerifyRequest request -> answerNonce(fromNodeId, request.nonce());
+            case VerifyResponse response -> verification.receiveResponse(fromNodeId, response);
+            case CopyRequest request -> logCopy.receiveRequest(fromNodeId, request);
+            case CopyResponse response -> {
+                if (isCopyingLog() && logCopy.receiveResponse(fromNodeId, response)) {
+                    follower.forgetMatch();
+                }
+            }
+        }
+    }
+
+    /** Reports that every {@link LogStorage} write up to {@code sequence} is durable. */
+    public void onDurable(long sequence) {
+        if (context.writes.onDurable(sequence)) {
+            log.advanceDurableIndex();
+            context.requestPoll();
+        }
+    }
+
+    /** Reports a reset connection. If the peer is the owner, a PreVote starts without waiting for the timeout. */
+    public void onPeerDisconnected(int nodeId, long nowNanos) {
+        if (nodeId == getOwnerNodeId() && owner == null) {
+            beginInput(nowNanos);
+            election.expireTimeout();
+        }
+    }
+
+    /** Runs timers, applies and sends. Returns the time of the next call, which is {@code nowNanos} if work remains. */
+    public long poll(long nowNanos) {
+        if (!context.isPollRequested && nowNanos < deadlineNanos) {
+            return deadlineNanos;
+        }
+        context.isPollRequested = false;
+        context.advanceTime(nowNanos);
+        context.writes.updateStall(context.activeNanos);
+        deadlineNanos = nowNanos + context.options.heartbeatNanos();
+
+        if (!context.isVerified) {
+            pollVerification();
+        }
+        pollRole();
+        if (owner != null) {
+            owner.advanceCommitIndex();
+        }
+        applyCommittedEntries();
+        if (owner != null) {
+            lowerDeadline(owner.sendAppends());
+        } else if (getOwnerNodeId() != NO_NODE) {
+            follower.sendAcknowledgement(getOwnerNodeId());
+        }
+        if (getOwnerNodeId() != NO_NODE && !follower.hasDiverged()) {
+            lowerDeadline(context.rounds.getDeadlineNanos());
+        }
+        context.rounds.confirmProofs(log.getAppliedIndex());
+        context.sendDurableMessages();
+        logCopy.answerRequests();
+        context.checkpoints.releaseEntries();
+        return context.isPollRequested ? nowNanos : Math.max(nowNanos, deadlineNanos);
+    }
+
+    /** Returns whether this replica is the owner, has applied an entry of its own epoch, and is not handing over. */
+    public boolean canPropose() {
+        return owner != null && owner.canPropose();
+    }
+
+    /**
+     * Appends an entry, which is sent at the next poll, and returns its index. The replica takes over {@code payload}
+     * and overwrites its first {@link #PAYLOAD_HEADER_BYTES}.
+     */
+    public long propose(byte[] payload) {
+        if (!canPropose()) {
+            throw new IllegalStateException(
+                    "cannot propose as role=%s in epoch=%d".formatted(getRoleName(), getEpoch()));
+        }
+        payload[0] = EntryType.COMMANDS;
+        log.append(new LogEntry(log.getLastIndex() + 1, getEpoch(), payload));
+        context.requestPoll();
+        return log.getLastIndex();
+    }
+
+    /** Returns the number of a freshness round that starts after this call. */
+    public long requestFreshnessRound() {
+        long round = context.rounds.requestRound();
+        if (getOwnerNodeId() != NO_NODE) {
+            lowerDeadline(context.rounds.getDeadlineNanos());
+        }
+        return round;
+    }
+
+    /** Returns the last round such that everything acknowledged before its start has been applied here. */
+    public long getConfirmedRound() {
+        return context.rounds.getConfirmedRound();
+    }
+
+    /** Returns the start of the confirmed round, or {@link #NEVER}. */
+    public long getFreshInstantNanos() {
+        return context.rounds.getFreshInstantNanos();
+    }
+
+    public boolean isOwner() {
+        return owner != null;
+    }
+
+    public int getOwnerNodeId() {
+        return context.getOwnerNodeId();
+    }
+
+    public long getEpoch() {
+        return context.getEpoch();
+    }
+
+    /** Returns {@code owner}, {@code follower}, {@code candidate} or {@code unverified}. */
+    public String getRoleName() {
+        if (!context.isVerified) {
+            return "unverified";
+        }
+        if (owner != null) {
+            return "owner";
+        }
+        return election.isCampaigning() ? "candidate" : "follower";
+    }
+
+    /** Returns what an operator should know or do, or an empty string. */
+    public String getProblem() {
+        if (follower.hasDiverged()) {
+            return "this replica holds entries that were given up by `velocity node accept-data-loss`; "
+                    + "stop the node, empty its data directory and start it again";
+        }
+        if (context.checkpoints.isFetching()) {
+            return "copying a checkpoint from another replica";
+        }
+        if (!context.isVerified) {
+            return verification.describeProblem();
+        }
+        if (context.writes.isStalled()) {
+            return "a log write has waited more than %d ms for fsync"
+                    .formatted(context.options.diskTimeoutNanos() / 1_000_000);
+        }
+        return getOwnerNodeId() == NO_NODE ? "no owner: waiting for a majority of verified replicas" : "";
+    }
+
+    public long getAppliedIndex() {
+        return log.getAppliedIndex();
+    }
+
+    public long getDurableIndex() {
+        return log.getDurableIndex();
+    }
+
+    public long getLastIndex() {
+        return log.getLastIndex();
+    }
+
+    /** Returns the memory held by entries after the applied index; 0 only if there are none. */
+    public long getUnappliedBytes() {
+        return log.getUnappliedBytes();
+    }
+
+    /** Returns the point for a checkpoint of everything applied so far. */
+    public LogPoint getAppliedPoint() {
+        LogPosition position = log.getPosition(log.getAppliedIndex());
+        return new LogPoint(position.index(), position.epoch(), context.configuration.encode());
+    }
+
+    /** Reports a durable local checkpoint, so that the entries up to {@code index} can be released. */
+    public void onCheckpointDurable(long index) {
+        context.checkpoints.onCheckpointDurable(index);
+    }
+
+    /** Completes {@link RaftHost#fetchCheckpoint}: the checkpoint is durable, and the state is now at {@code point}. */
+    public void installCheckpoint(LogPoint point, long nowNanos) {
+        beginInput(nowNanos);
+        context.checkpoints.finishFetch(context.activeNanos);
+        if (point.epoch() > getEpoch()) {
+            context.saveHardState(
+                    new HardState(point.epoch(), NO_NODE, context.getHardState().isLost()));
+            becomeFollower();
+        }
+        log.installCheckpoint(point);
+        follower.forgetMatch();
+        context.checkpoints.onCheckpointDurable(point.index());
+    }
+
+    public void onCheckpointFetchFailed(long nowNanos) {
+        beginInput(nowNanos);
+        context.checkpoints.finishFetch(context.activeNanos);
+    }
+
+    /** Hands ownership over as soon as a follower can take it, and never campaigns again. */
+    public void setShuttingDown() {
+        context.isShuttingDown = true;
+        context.requestPoll();
+    }
+
+    /** The operator's command: verification proceeds with the replicas that answer, even if some have lost data. */
+    public void acceptDataLoss() {
+        verification.acceptDataLoss();
+        context.requestPoll();
+    }
+
+    private void beginInput(long nowNanos) {
+        context.advanceTime(nowNanos);
+        context.requestPoll();
+    }
+
+    private void lowerDeadline(long candidateNanos) {
+        deadlineNanos = Math.min(deadlineNanos, candidateNanos);
+    }
+
+    private void becomeFollower() {
+        owner = null;
+        follower = new FollowerRole(context);
+        election.stopCampaign();
+        context.setOwner(NO_NODE);
+    }
+
+    private void receiveAppend(int ownerNodeId, Append append) {
+        if (owner != null) {
+            throw new IllegalStateException(
+                    "nodes %d and %d both own epoch=%d".formatted(context.nodeId, ownerNodeId, getEpoch()));
+        }
+        election.onOwnerContact();
+        context.setOwner(ownerNodeId);
+        follower.receiveAppend(ownerNodeId, append);
+        if (append.hasFlag(Append.CAMPAIGN) && context.canCampaign()) {
+            election.startCampaign();
+            follower = new FollowerRole(context);
+        }
+    }
+
+    private void answerNonce(int peerId, long nonce) {
+        election.excludeVoter(peerId);
+        Long answeredNonce = answeredNonceByPeer.put(peerId, nonce);
+        if (owner != null && (answeredNonce == null || answeredNonce != nonce)) {
+            owner.getFollower(peerId).forgetAcknowledgements();
+        }
+        context.sendWhenDurable(
+                peerId,
+                new VerifyResponse(getEpoch(), nonce, context.getHardState().isLost(), log.getLastPosition()));
+    }
+
+    private boolean isCopyingLog() {
+        return !context.isVerified && getOwnerNodeId() == NO_NODE;
+    }
+
+    private void pollVerification() {
+        long epochBefore = getEpoch();
+        if (verification.poll()) {
+            context.isVerified = true;
+            context.storage.setVerified(true);
+            election.startTimer();
+        } else if (getEpoch() != epochBefore) {
+            becomeFollower();
+        } else if (isCopyingLog()) {
+            logCopy.requestEntries(verification.findCopySource());
+        }
+    }
+
+    private void pollRole() {
+        if (owner != null && !owner.hasQuorum()) {
+            becomeFollower();
+            election.expireTimeout();
+        }
+        if (owner != null) {
+            return;
+        }
+        if (!election.hasWon()) {
+            long epochBefore = getEpoch();
+            lowerDeadline(context.nowNanos + election.poll());
+            if (getEpoch() != epochBefore) {
+                follower = new FollowerRole(context);
+            }
+            return;
+        }
+        election.stopCampaign();
+        owner = new OwnerRole(context, handover);
+        context.setOwner(context.nodeId);
+    }
+
+    private void applyCommittedEntries() {
+        long remainingBytes = context.options.sizeLimits().applyBytes();
+        while (log.getAppliedIndex() < log.getCommitIndex() && !context.checkpoints.isFetching()) {
+            if (remainingBytes <= 0) {
+                context.requestPoll();
+                break;
+            }
+            LogEntry entry = log.takeNextToApply();
+            remainingBytes -= entry.payload().length;
+            if (entry.payload()[0] == EntryType.COMMANDS) {
+                context.host.applyEntry(entry.index(), entry.epoch(), entry.payload(), PAYLOAD_HEADER_BYTES);
+            }
+        }
+        log.trimTail();
+    }
+}
