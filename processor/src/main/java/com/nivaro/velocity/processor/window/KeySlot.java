@@ -1,0 +1,112 @@
+package com.nivaro.velocity.processor.window;
+
+import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
+import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
+import static com.nivaro.velocity.processor.window.SlabAllocator.getAddress;
+
+import com.nivaro.velocity.protocol.LittleEndian;
+
+/**
+ * The layout of a hash table slot.
+ *
+ * <pre>
+ *  0: tag       | hash: 32 | key bytes 8 to 10: 24 | key length + 1: 8 |, or 0 if the slot is empty
+ *  8: key bytes 0 to 7
+ * 16: the key's {@link EntrySequence}
+ * </pre>
+ *
+ * A key of more than 11 bytes is in a block of its own. Its tag is {@code | hash: 32 | length: 24 | 255 |}, followed by
+ * the block's handle.
+ */
+final class KeySlot {
+    static final int BYTES = 32;
+    static final int SEQUENCE_OFFSET = 16;
+
+    private static final int KEY_OFFSET = 8;
+    private static final int MAX_INLINE_KEY_BYTES = 11;
+    private static final int EXTERNAL_KEY = 0xFF;
+
+    private KeySlot() {}
+
+    static long encodeTag(int hash, byte[] array, int offset, int length) {
+        long keyBits = length > MAX_INLINE_KEY_BYTES
+                ? (long) length << 8 | EXTERNAL_KEY
+                : readKeyWord(array, offset + Long.BYTES, length - Long.BYTES) << 8 | (length + 1);
+        return (long) hash << 32 | keyBits;
+    }
+
+    static long getTag(long slot) {
+        return getLong(slot);
+    }
+
+    static int getHash(long tag) {
+        return (int) (tag >>> 32);
+    }
+
+    /** Compares the rest of the key of a slot whose tag matches. */
+    static boolean hasKey(long slot, byte[] array, int offset, int length) {
+        long content = getLong(slot + KEY_OFFSET);
+        if (length <= MAX_INLINE_KEY_BYTES) {
+            return content == readKeyWord(array, offset, length);
+        }
+        for (int index = 0; index < length; index += Long.BYTES) {
+            if (getLong(getAddress(content) + index) != readKeyWord(array, offset + index, length - index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    static void storeKey(long slot, long tag, byte[] array, int offset, int length, SlabAllocator allocator) {
+        long content;
+        if (length <= MAX_INLINE_KEY_BYTES) {
+            content = readKeyWord(array, offset, length);
+        } else {
+            content = allocator.allocateBlock(length);
+            for (int index = 0; index < length; index += Long.BYTES) {
+                putLong(getAddress(content) + index, readKeyWord(array, offset + index, length - index));
+            }
+        }
+        putLong(slot, tag);
+        putLong(slot + KEY_OFFSET, content);
+    }
+
+    static void prefetchKey(long slot, Prefetcher prefetcher) {
+        if (hasExternalKey(slot)) {
+            prefetcher.queueAddress(getAddress(getLong(slot + KEY_OFFSET)));
+        }
+    }
+
+    static void freeKey(long slot, SlabAllocator allocator) {
+        if (hasExternalKey(slot)) {
+            allocator.freeBlock(getLong(slot + KEY_OFFSET));
+        }
+    }
+
+    static void moveSlot(long source, long target) {
+        for (int offset = 0; offset < BYTES; offset += Long.BYTES) {
+            putLong(target + offset, getLong(source + offset));
+        }
+        clearSlot(source);
+    }
+
+    static void clearSlot(long slot) {
+        putLong(slot, 0);
+    }
+
+    private static boolean hasExternalKey(long slot) {
+        return (getTag(slot) & 0xFF) == EXTERNAL_KEY;
+    }
+
+    /** Reads up to 8 of {@code remainingBytes}, padded with zeros. */
+    private static long readKeyWord(byte[] array, int offset, int remainingBytes) {
+        if (remainingBytes >= Long.BYTES) {
+            return LittleEndian.getLong(array, offset);
+        }
+        long word = 0;
+        for (int index = 0; index < remainingBytes; index++) {
+            word |= (array[offset + index] & 0xFFL) << (index * Byte.SIZE);
+        }
+        return word;
+    }
+}

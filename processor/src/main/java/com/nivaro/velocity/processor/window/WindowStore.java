@@ -1,0 +1,151 @@
+package com.nivaro.velocity.processor.window;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exact sliding-window totals for the keys of one (partition, stream, key name). Totals at {@code asOf} cover exactly
+ * the added events whose time is greater than {@code asOf - windowMillis}. Not thread-safe.
+ *
+ * <p>Columns are numbered across all windows in their order. A totals array holds a 128-bit (low, high) pair per
+ * column. {@code logTime} never decreases between calls, and times are within 2^47 ms (4,400 years) of 0.
+ *
+ * <p>For a batch of 16 to 64 keys, call {@link #prefetch} for all, then {@link #prefetchEntries} for all, then {@link
+ * #add} or {@link #read}. Prefetching is optional and affects no result.
+ */
+public final class WindowStore implements AutoCloseable {
+    private final Hasher64 hasher;
+    private final int columnCount;
+    private final Prefetcher slotPrefetcher = new Prefetcher();
+    private final Prefetcher blockPrefetcher = new Prefetcher();
+    private final WindowTable[] tables;
+    private boolean isClosed;
+
+    /** Whether the last access asked for totals. An owner's do and a follower's do not, so it predicts the next. */
+    private boolean expectsTotals;
+
+    public WindowStore(List<WindowSpec> windows, long hashSeed) {
+        hasher = Hashing.komihash5_0(hashSeed);
+        tables = new WindowTable[windows.size()];
+        int firstColumn = 0;
+        for (int index = 0; index < tables.length; index++) {
+            tables[index] = new WindowTable(windows.get(index), firstColumn);
+            firstColumn += windows.get(index).columnCount();
+        }
+        columnCount = firstColumn;
+    }
+
+    /** Returns the {@code hash} argument of the other methods for this key. */
+    public long hashKey(byte[] array, int offset, int length) {
+        return hasher.hashBytesToLong(array, offset, length);
+    }
+
+    public void prefetch(long hash) {
+        requireOpen();
+        for (WindowTable table : tables) {
+            table.getKeys().prefetchSlot((int) hash, slotPrefetcher);
+        }
+    }
+
+    public void prefetchEntries(long hash) {
+        requireOpen();
+        slotPrefetcher.drainQueue();
+        for (WindowTable table : tables) {
+            table.getKeys().prefetchBlocks((int) hash, expectsTotals, blockPrefetcher);
+        }
+    }
+
+    /**
+     * Adds an event to every window that covers {@code eventTime} at {@code logTime}.
+     *
+     * @param values one per column; may be negative
+     * @param totals if not null, receives the key's totals at {@code logTime}, including this event
+     */
+    public void add(
+            long hash,
+            byte[] array,
+            int offset,
+            int length,
+            long eventTime,
+            long[] values,
+            long logTime,
+            long @Nullable [] totals) {
+        if (eventTime > Descriptor.MAX_TIME) {
+            throw new IllegalStateException("eventTime=%d exceeds %d".formatted(eventTime, Descriptor.MAX_TIME));
+        }
+        beginAccess();
+        expectsTotals = totals != null;
+        if (totals != null) {
+            Arrays.fill(totals, 0, 2 * columnCount, 0);
+        }
+        for (WindowTable table : tables) {
+            long sequence = table.addEvent((int) hash, array, offset, length, eventTime, values, logTime);
+            if (totals != null) {
+                table.sumEntries(sequence, logTime, totals);
+            }
+        }
+    }
+
+    /** Writes a key's totals at {@code asOf}, which is at least every {@code logTime} so far. Changes no state. */
+    public void read(long hash, byte[] array, int offset, int length, long asOf, long[] totals) {
+        beginAccess();
+        Arrays.fill(totals, 0, 2 * columnCount, 0);
+        for (WindowTable table : tables) {
+            table.sumEntries(table.getKeys().findSequence((int) hash, array, offset, length), asOf, totals);
+        }
+    }
+
+    /**
+     * Does a bounded slice of the work of freeing expired keys, paced by {@code logTime}; costs almost nothing when
+     * none is due. Returns whether more is due, in which case it should be called again soon.
+     */
+    public boolean sweep(long logTime) {
+        beginAccess();
+        boolean isBehind = false;
+        for (WindowTable table : tables) {
+            isBehind |= table.sweepSlice(logTime);
+        }
+        return isBehind;
+    }
+
+    /** Returns the number of keys in the window that has the most, including expired keys not yet swept. */
+    public long getKeyCount() {
+        long keyCount = 0;
+        for (WindowTable table : tables) {
+            keyCount = Math.max(keyCount, table.getKeys().getKeyCount());
+        }
+        return keyCount;
+    }
+
+    public long getAllocatedBytes() {
+        long allocatedBytes = 0;
+        for (WindowTable table : tables) {
+            allocatedBytes += table.getAllocatedBytes();
+        }
+        return allocatedBytes;
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        for (WindowTable table : tables) {
+            table.close();
+        }
+    }
+
+    private void beginAccess() {
+        requireOpen();
+        slotPrefetcher.drainQueue();
+        blockPrefetcher.drainQueue();
+    }
+
+    /** Access to freed memory would crash the process instead of throwing. */
+    private void requireOpen() {
+        if (isClosed) {
+            throw new IllegalStateException("the window store is closed");
+        }
+    }
+}

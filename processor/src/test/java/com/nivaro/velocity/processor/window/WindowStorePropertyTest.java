@@ -1,0 +1,92 @@
+package com.nivaro.velocity.processor.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+class WindowStorePropertyTest {
+    private static final long DAY_MILLIS = 86_400_000;
+    private static final long[] WINDOW_MILLIS = {1, 2, 50, 1000, 300_000, DAY_MILLIS, 400 * DAY_MILLIS};
+    private static final long[] EXTREME_VALUES = {Long.MIN_VALUE, Long.MAX_VALUE, 0, -1, 127, 128, -128, -129};
+    private static final int STEP_COUNT = 5000;
+
+    @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
+    void matchesBruteForceModelAndFreesEverything(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        List<WindowSpec> windows = IntStream.range(0, random.nextInt(1, 4))
+                .mapToObj(_ -> new WindowSpec(chooseValue(random, WINDOW_MILLIS), random.nextInt(1, 6)))
+                .toList();
+        List<String> keys = IntStream.range(0, 1 << random.nextInt(10))
+                .mapToObj(_ -> generateKey(random))
+                .toList();
+        long windowMillis = windows.getFirst().windowMillis();
+        long eventsPerWindow = 1L << random.nextInt(2, 14);
+        int irregularPercent = (int) chooseValue(random, 0, 2, 50);
+        long logTime = chooseValue(random, 0, 1_800_000_000_000L);
+
+        try (var checked = new CheckedStore(windows, seed, random.nextInt(4) == 0 ? 0x8000_0003L : -1)) {
+            for (int step = 0; step < STEP_COUNT; step++) {
+                logTime += (random.nextLong(2 * windowMillis) + random.nextLong(eventsPerWindow)) / eventsPerWindow;
+                logTime += random.nextInt(2000) == 0 ? random.nextLong(3 * windowMillis) : 0;
+                String key = keys.get(random.nextInt(1 + random.nextInt(keys.size())));
+                checked.store.prefetch(checked.hashKey(key));
+                checked.store.prefetchEntries(checked.hashKey(key));
+                switch (random.nextInt(40)) {
+                    case 0 -> checked.store.sweep(logTime);
+                    case 1 -> checked.checkRead(key, logTime + random.nextLong(2 * windowMillis));
+                    default -> {
+                        long[] values = IntStream.range(0, checked.getColumnCount())
+                                .mapToLong(column -> generateValue(random, column, irregularPercent))
+                                .toArray();
+                        long eventTime = logTime + generateTimeOffset(random, windowMillis, irregularPercent);
+                        checked.addEvent(key, eventTime, logTime, random.nextInt(30) == 0, values);
+                    }
+                }
+            }
+            checked.checkAllKeys(logTime);
+            checked.sweepFully(logTime + 10_000 * DAY_MILLIS);
+            assertThat(checked.store.getKeyCount()).isZero();
+            assertThat(checked.store.getAllocatedBytes()).isZero();
+        }
+    }
+
+    /** Keys differ in few bytes, and zero bytes test the padding. */
+    private static String generateKey(SplittableRandom random) {
+        char[] characters = new char[random.nextBoolean() ? random.nextInt(14) : (int) chooseValue(random, 17, 258)];
+        if (characters.length > 0) {
+            characters[random.nextInt(characters.length)] = (char) random.nextInt(256);
+        }
+        return new String(characters);
+    }
+
+    private static long generateValue(SplittableRandom random, int column, int irregularPercent) {
+        if (random.nextInt(100) >= irregularPercent) {
+            return column % 2 == 0 ? 1 : random.nextInt(1 << 20);
+        }
+        return random.nextBoolean() ? chooseValue(random, EXTREME_VALUES) : random.nextLong() >> random.nextInt(64);
+    }
+
+    private static long generateTimeOffset(SplittableRandom random, long windowMillis, int irregularPercent) {
+        if (random.nextInt(100) >= irregularPercent) {
+            return -random.nextLong(1 + Math.min(300, windowMillis));
+        }
+        return chooseValue(
+                random,
+                0,
+                -windowMillis,
+                1 - windowMillis,
+                -random.nextLong(2 * windowMillis),
+                random.nextLong(10_001),
+                // A delta can be further ahead of its destination's log time than an event may be of its source's.
+                random.nextLong(1L << random.nextInt(36)));
+    }
+
+    private static long chooseValue(SplittableRandom random, long... choices) {
+        return choices[random.nextInt(choices.length)];
+    }
+}
