@@ -26,6 +26,7 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpWidth = 110,
         subcommands = {
+            ClusterCommand.class,
             HelpCommand.class,
         })
 public final class VelocityCommand {

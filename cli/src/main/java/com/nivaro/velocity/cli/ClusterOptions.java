@@ -1,0 +1,45 @@
+package com.nivaro.velocity.cli;
+
+import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options with which every client command names its cluster and its output format. */
+final class ClusterOptions {
+    @Option(names = "--directory", paramLabel = "D", description = "The directory of a local cluster.")
+    private @Nullable Path directory;
+
+    @Option(names = "--servers", paramLabel = "HOST:PORT,...", description = "Addresses of nodes of any cluster.")
+    private @Nullable String servers;
+
+    @Option(names = "--json", description = "Print the result as JSON.")
+    private boolean json;
+
+    String getServers() {
+        if (directory != null && servers == null) {
+            return new LocalCluster(directory).getServers();
+        }
+        if (servers != null && directory == null) {
+            return servers;
+        }
+        throw new IllegalArgumentException("give exactly one of --directory and --servers");
+    }
+
+    /** Returns the zones that this machine can send from: none with {@code --servers}. */
+    List<String> getZones() {
+        return directory == null ? List.of() : new LocalCluster(directory).getZones();
+    }
+
+    ThreadFactory getThreadFactory(String zone) {
+        return directory == null
+                ? Thread.ofPlatform().name("client-", 0).daemon().factory()
+                : new LocalCluster(directory).getThreadFactory(zone);
+    }
+
+    boolean isJson() {
+        return json;
+    }
+}

@@ -1,0 +1,37 @@
+package com.nivaro.velocity.cli;
+
+import com.nivaro.velocity.testkit.cluster.ClusterSettings;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of the commands that create a local cluster. */
+final class ClusterShapeOptions {
+    @Option(names = "--nodes", paramLabel = "N", description = "A multiple of 3 (default: 3).")
+    private @Nullable Integer nodeCount;
+
+    @Option(
+            names = "--base-port",
+            paramLabel = "P",
+            description = "Node i uses port P + 2(i - 1), and the next for HTTP (default: free ports).")
+    private @Nullable Integer basePort;
+
+    @Option(names = "--schema", paramLabel = "F", description = "Default: examples/payments.yaml.")
+    private @Nullable Path schemaFile;
+
+    @Option(
+            names = "--cpus-per-node",
+            paramLabel = "N",
+            description = "Pin each node to N CPUs of its own; 0: do not pin.")
+    private @Nullable Integer cpusPerNode;
+
+    @Option(names = "--shards", paramLabel = "N", description = "Shard threads per node (default: from the CPUs).")
+    private @Nullable Integer shardCount;
+
+    @Option(names = "--partitions", paramLabel = "N", description = "Default: shards x nodes, at least 6.")
+    private @Nullable Integer partitionCount;
+
+    ClusterSettings getSettings() {
+        return new ClusterSettings(nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, null);
+    }
+}

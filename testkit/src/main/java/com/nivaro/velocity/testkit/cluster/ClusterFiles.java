@@ -1,0 +1,123 @@
+package com.nivaro.velocity.testkit.cluster;
+
+import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.SerializationFeature;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Reads and writes the files of a cluster directory, apart from the nodes' data. */
+record ClusterFiles(Path directory) {
+    private static final JsonMapper JSON = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
+            .enable(SerializationFeature.INDENT_OUTPUT)
+            .build();
+    private static final String SCHEMA_FILE_NAME = "schema.yaml";
+
+    boolean hasState() {
+        return Files.exists(getStateFile());
+    }
+
+    ClusterState readState() {
+        if (!hasState()) {
+            throw new IllegalArgumentException(
+                    "%s does not exist; create the cluster with `velocity cluster start`".formatted(getStateFile()));
+        }
+        try {
+            return JSON.readValue(getStateFile(), ClusterState.class);
+        } catch (JacksonException exception) {
+            throw new IllegalArgumentException(
+                    "%s is not valid: %s".formatted(getStateFile(), exception.getOriginalMessage()), exception);
+        }
+    }
+
+    void writeState(ClusterState state) {
+        replaceFile(getStateFile(), JSON.writeValueAsString(state) + "\n");
+    }
+
+    /** Copies the schema into a new cluster's directory, or checks it against an existing cluster's. */
+    void installSchema(@Nullable Path requestedFile, Path defaultFile) {
+        Path installedFile = directory.resolve(SCHEMA_FILE_NAME);
+        try {
+            if (!hasState()) {
+                replaceFile(installedFile, Files.readString(requestedFile == null ? defaultFile : requestedFile));
+            } else if (requestedFile != null && Files.mismatch(requestedFile, installedFile) != -1) {
+                throw new IllegalArgumentException(
+                        "schema %s differs from the existing cluster's %s".formatted(requestedFile, installedFile));
+            }
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Writes the settings that follow from {@code state}, and keeps any others that the file has. */
+    void writeNodeConfig(ClusterState state, LocalNode node) {
+        editNodeConfig(node, config -> {
+            config.put("cluster_id", state.plan().clusterId().toString())
+                    .put("node_id", node.id())
+                    .put("data_directory", "data")
+                    .put("schema", "../" + SCHEMA_FILE_NAME)
+                    .put("partition_count", state.plan().partitionCount())
+                    .put("shard_count", state.plan().shardCount())
+                    .put("http_address", node.httpUrl().replace("http://", ""));
+            ArrayNode members = config.putArray("nodes");
+            for (LocalNode member : state.nodes()) {
+                members.addObject()
+                        .put("id", member.id())
+                        .put("zone", member.zone())
+                        .put("address", member.address());
+            }
+        });
+    }
+
+    void editNodeConfig(LocalNode node, Consumer<ObjectNode> edit) {
+        YAMLMapper yaml = YAMLMapper.shared();
+        Path file = node.getConfigFile();
+        ObjectNode config = Files.exists(file) ? yaml.readValue(file, ObjectNode.class) : yaml.createObjectNode();
+        edit.accept(config);
+        replaceFile(file, yaml.writeValueAsString(config));
+    }
+
+    /** Runs {@code task} while no other process or thread starts or stops nodes of this cluster. */
+    void runLocked(Runnable task) {
+        // A JVM can hold a file lock only once.
+        synchronized (ClusterFiles.class) {
+            try (FileChannel lockChannel = FileChannel.open(directory.resolve("cluster.lock"), CREATE, WRITE)) {
+                lockChannel.lock();
+                task.run();
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
+    }
+
+    private Path getStateFile() {
+        return directory.resolve("cluster.json");
+    }
+
+    private static void replaceFile(Path file, String contents) {
+        Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
+        try {
+            Files.createDirectories(file.getParent());
+            Files.writeString(temporaryFile, contents);
+            Files.move(temporaryFile, file, ATOMIC_MOVE);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}

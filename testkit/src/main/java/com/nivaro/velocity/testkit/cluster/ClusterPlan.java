@@ -1,0 +1,133 @@
+package com.nivaro.velocity.testkit.cluster;
+
+import static java.util.Objects.requireNonNullElse;
+import static java.util.Objects.requireNonNullElseGet;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.testkit.os.CpuSet;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@link ClusterSettings} with every default resolved. Node {@code i} uses the ports {@code basePort + 2 * (i - 1)}
+ * and, for HTTP, the next.
+ *
+ * @param cpusPerNode 0 if the nodes are not pinned
+ * @param zoneRoundTripMicros null if the cluster is on loopback and not in a zone lab
+ */
+public record ClusterPlan(
+        UUID clusterId,
+        int nodeCount,
+        int basePort,
+        int cpusPerNode,
+        int shardCount,
+        int partitionCount,
+        @Nullable Long zoneRoundTripMicros) {
+    private static final int MAX_NODE_COUNT = 300;
+    private static final int MAX_SHARD_COUNT = 64;
+
+    public ClusterPlan {
+        checkRange("nodes", nodeCount, ClusterLayout.ZONE_COUNT, MAX_NODE_COUNT);
+        if (nodeCount % ClusterLayout.ZONE_COUNT != 0) {
+            throw new IllegalArgumentException(
+                    "nodes=%d must be a multiple of 3, the number of zones".formatted(nodeCount));
+        }
+        checkRange("base-port", basePort, 1, 65536 - 2 * nodeCount);
+        checkRange("cpus-per-node", cpusPerNode, 0, Short.MAX_VALUE);
+        checkRange("shards", shardCount, 1, MAX_SHARD_COUNT);
+        checkRange("partitions", partitionCount, 1, Limits.MAX_PARTITION_COUNT);
+    }
+
+    static ClusterPlan createPlan(ClusterSettings settings) {
+        int nodeCount = requireNonNullElse(settings.nodeCount(), ClusterLayout.ZONE_COUNT);
+        int cpusPerNode = requireNonNullElse(settings.cpusPerNode(), 0);
+        // A pinned node leaves a quarter of its CPUs to I/O threads and the collector. Others share the machine.
+        int defaultShardCount = cpusPerNode > 0
+                ? cpusPerNode * 3 / 4
+                : Math.min(6, Runtime.getRuntime().availableProcessors() / 5);
+        int shardCount = requireNonNullElse(settings.shardCount(), Math.max(1, defaultShardCount));
+        return new ClusterPlan(
+                UUID.randomUUID(),
+                nodeCount,
+                requireNonNullElseGet(
+                        settings.basePort(), () -> findFreePorts(2 * Math.min(nodeCount, MAX_NODE_COUNT))),
+                cpusPerNode,
+                shardCount,
+                requireNonNullElse(
+                        settings.partitionCount(),
+                        Math.clamp((long) shardCount * nodeCount, 6, Limits.MAX_PARTITION_COUNT)),
+                convertToMicros(settings.zoneRoundTrip()));
+    }
+
+    /** Returns this plan with the values that {@code settings} specifies. The data's placement cannot change. */
+    ClusterPlan applySettings(ClusterSettings settings) {
+        checkUnchanged("nodes", settings.nodeCount(), nodeCount);
+        checkUnchanged("partitions", settings.partitionCount(), partitionCount);
+        return new ClusterPlan(
+                clusterId,
+                nodeCount,
+                requireNonNullElse(settings.basePort(), basePort),
+                requireNonNullElse(settings.cpusPerNode(), cpusPerNode),
+                requireNonNullElse(settings.shardCount(), shardCount),
+                partitionCount,
+                settings.zoneRoundTrip() == null ? zoneRoundTripMicros : convertToMicros(settings.zoneRoundTrip()));
+    }
+
+    CpuSet getNodeCpus(int nodeId, CpuSet allowedCpus) {
+        if (nodeCount * cpusPerNode > allowedCpus.getCount()) {
+            throw new IllegalArgumentException("nodes=%d with cpus-per-node=%d need more than the %d available CPUs"
+                    .formatted(nodeCount, cpusPerNode, allowedCpus.getCount()));
+        }
+        return allowedCpus.getSubset((nodeId - 1) * cpusPerNode, nodeId * cpusPerNode);
+    }
+
+    /** Returns the CPUs that no node is pinned to, or {@link CpuSet#UNPINNED} if there are none or no node is pinned. */
+    CpuSet getRemainingCpus(CpuSet allowedCpus) {
+        return cpusPerNode == 0
+                ? CpuSet.UNPINNED
+                : allowedCpus.getSubset(
+                        Math.min(nodeCount * cpusPerNode, allowedCpus.getCount()), allowedCpus.getCount());
+    }
+
+    private static @Nullable Long convertToMicros(@Nullable Duration duration) {
+        return duration == null ? null : duration.toNanos() / 1000;
+    }
+
+    // Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.
+    private static int findFreePorts(int portCount) {
+        return ThreadLocalRandom.current()
+                .ints(1000, 10_000, 32_000)
+                .filter(base -> IntStream.range(base, base + portCount).allMatch(ClusterPlan::isPortFree))
+                .findFirst()
+                .orElseThrow(
+                        () -> new IllegalStateException("found no %d consecutive free ports".formatted(portCount)));
+    }
+
+    private static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException portIsInUse) {
+            return false;
+        }
+    }
+
+    private static void checkRange(String name, int value, int minimum, int maximum) {
+        if (value < minimum || value > maximum) {
+            throw new IllegalArgumentException("%s=%d is outside %d to %d".formatted(name, value, minimum, maximum));
+        }
+    }
+
+    private static void checkUnchanged(String name, @Nullable Integer requested, int existing) {
+        if (requested != null && requested != existing) {
+            throw new IllegalArgumentException(
+                    "%s=%d differs from the existing cluster's %d".formatted(name, requested, existing));
+        }
+    }
+}

@@ -1,0 +1,37 @@
+package com.nivaro.velocity.testkit.cluster;
+
+import com.nivaro.velocity.testkit.os.Programs;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The checkout that this process runs from. Nodes are started on this process's class path.
+ *
+ * @param nodeMainClass runs a node when it is given the arguments {@code server --config FILE}
+ */
+public record Installation(Path homeDirectory, String nodeMainClass) {
+    /** Reads the system property {@code velocity.home}, which {@code bin/velocity} and the build's tests set. */
+    public static Installation findInstallation() {
+        String home = System.getProperty("velocity.home");
+        if (home == null) {
+            throw new IllegalStateException("the system property velocity.home is not set; use bin/velocity");
+        }
+        return new Installation(Path.of(home).toAbsolutePath().normalize(), "com.nivaro.velocity.cli.VelocityCommand");
+    }
+
+    public Path getDefaultSchema() {
+        return homeDirectory.resolve("examples/payments.yaml");
+    }
+
+    List<String> createNodeCommand(Path configFile) {
+        List<String> jvmOptions = new ArrayList<>(List.of("@" + homeDirectory.resolve("config/node-jvm.options")));
+        Stream.of(System.getenv().getOrDefault("VELOCITY_NODE_JAVA_OPTIONS", "").split("\\s+"))
+                .filter(option -> !option.isEmpty())
+                .forEach(jvmOptions::add);
+        List<String> command = Programs.createJavaCommand(jvmOptions, nodeMainClass);
+        command.addAll(List.of("server", "--config", configFile.toString()));
+        return command;
+    }
+}

@@ -1,0 +1,275 @@
+package com.nivaro.velocity.testkit.cluster;
+
+import com.nivaro.velocity.testkit.lab.LabOptions;
+import com.nivaro.velocity.testkit.lab.LabTopology;
+import com.nivaro.velocity.testkit.lab.ZoneLab;
+import com.nivaro.velocity.testkit.os.CpuSet;
+import com.nivaro.velocity.testkit.os.DetachedProcess;
+import com.nivaro.velocity.testkit.os.Directories;
+import com.nivaro.velocity.testkit.os.Polling;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadFactory;
+import java.util.stream.Collectors;
+
+/**
+ * A cluster of detached node processes on this machine. Its state is in {@code cluster.json}, so any process can open
+ * and control it. Thread-safe.
+ */
+public final class LocalCluster {
+    private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(2);
+
+    private final ClusterFiles files;
+    private final Installation installation;
+    private final Map<Integer, Long> logOffsetsByNodeId = new ConcurrentHashMap<>();
+
+    /** Neither reads nor creates {@code directory}. */
+    public LocalCluster(Path directory) {
+        this(directory, Installation.findInstallation());
+    }
+
+    public LocalCluster(Path directory, Installation installation) {
+        try {
+            this.files = new ClusterFiles(directory.toFile().getCanonicalFile().toPath());
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        this.installation = installation;
+    }
+
+    /** Creates the cluster if there is none, starts the nodes that are not running, and waits until all serve. */
+    public void startCluster(ClusterSettings settings) {
+        try {
+            Files.createDirectories(files.directory());
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot create the directory " + files.directory(), exception);
+        }
+        files.runLocked(() -> {
+            prepareCluster(settings);
+            getNodes().forEach(node -> launchUnlessRunning(node.id()));
+        });
+        waitUntilServing();
+    }
+
+    /** Stops the nodes and the zone lab, and keeps the data. */
+    public void stopCluster() {
+        ClusterState state = getState();
+        files.runLocked(() -> {
+            stopProcesses(getState());
+            // Without markers, the replicas verify each other at the next start, which starts all of them.
+            state.nodes().forEach(node -> deleteMarker(node.id()));
+        });
+    }
+
+    /** Kills the nodes, stops the zone lab and deletes the cluster's directory. */
+    public void deleteCluster() {
+        if (files.hasState()) {
+            killAllNodes();
+            stopCluster();
+        }
+        Directories.deleteTree(files.directory());
+    }
+
+    /** Starts the node unless it is running. Does not wait until it serves. */
+    public void startNode(int nodeId) {
+        files.runLocked(() -> launchUnlessRunning(nodeId));
+    }
+
+    /** Sends SIGTERM, on which the node hands its partitions over, and waits for the exit. */
+    public void stopNode(int nodeId) {
+        DetachedProcess.stopProcesses(List.of(getNode(nodeId).getProcess()));
+    }
+
+    /** Sends SIGKILL and waits for the exit. */
+    public void killNode(int nodeId) {
+        getNode(nodeId).getProcess().killProcess();
+    }
+
+    /** Pauses every node before it kills the first, so that none observes another's exit. */
+    public void killAllNodes() {
+        List<DetachedProcess> processes =
+                getNodes().stream().map(LocalNode::getProcess).toList();
+        processes.forEach(DetachedProcess::pauseProcess);
+        processes.forEach(DetachedProcess::killProcess);
+    }
+
+    public void pauseNode(int nodeId) {
+        getNode(nodeId).getProcess().pauseProcess();
+    }
+
+    public void resumeNode(int nodeId) {
+        getNode(nodeId).getProcess().resumeProcess();
+    }
+
+    /** Deletes the data directory of a node that is not running. */
+    public void wipeData(int nodeId) {
+        Directories.deleteTree(Path.of(getStoppedNode(nodeId).dataDirectory()));
+    }
+
+    /** Replaces {@code destination} with a copy of the data directory of a node that is stopped or paused. */
+    public void copyData(int nodeId, Path destination) {
+        Directories.copyTree(Path.of(getNode(nodeId).dataDirectory()), destination);
+    }
+
+    /** Replaces the data directory of a node that is not running with a copy of {@code source}. */
+    public void restoreData(int nodeId, Path source) {
+        Directories.copyTree(source, Path.of(getStoppedNode(nodeId).dataDirectory()));
+    }
+
+    /** Deletes the tmpfs marker of a node that is not running, as a reboot of its machine would. */
+    public void deleteMarker(int nodeId) {
+        String name = "velocity-%s-%d"
+                .formatted(getState().plan().clusterId(), getStoppedNode(nodeId).id());
+        Directories.deleteTree(Path.of("/dev/shm", name));
+    }
+
+    /** Sets the offset of the node's wall clock, from its next start on. */
+    public void setClockOffset(int nodeId, Duration offset) {
+        files.editNodeConfig(getNode(nodeId), config -> config.put("clock_offset", offset.toMillis() + "ms"));
+    }
+
+    /** Waits up to 120 s until every node serves. Fails at once, with its log, if a node is not running. */
+    public void waitUntilServing() {
+        List<LocalNode> nodes = getNodes();
+        List<LocalNode> pendingNodes = new ArrayList<>(nodes);
+        boolean allServe = Polling.waitUntil(SERVING_TIMEOUT, () -> {
+            for (LocalNode node : nodes) {
+                if (!node.getProcess().isRunning()) {
+                    throw new IllegalStateException(describeNodeFailure(node, "exited"));
+                }
+            }
+            pendingNodes.removeIf(ReadinessProbe::isServing);
+            return pendingNodes.isEmpty();
+        });
+        if (!allServe) {
+            throw new IllegalStateException(describeNodeFailure(
+                    pendingNodes.getFirst(),
+                    "does not serve after %d s (see `velocity status`)".formatted(SERVING_TIMEOUT.toSeconds())));
+        }
+    }
+
+    public Path getDirectory() {
+        return files.directory();
+    }
+
+    public ClusterState getState() {
+        return files.readState();
+    }
+
+    public List<LocalNode> getNodes() {
+        return getState().nodes();
+    }
+
+    public LocalNode getNode(int nodeId) {
+        return getState().getNode(nodeId);
+    }
+
+    /** Returns the nodes' addresses as {@code host:port,...}. Fails if they belong to a zone lab that has stopped. */
+    public String getServers() {
+        ClusterState state = getState();
+        if (state.lab() != null && !state.lab().isRunning()) {
+            throw new IllegalStateException(
+                    "the cluster is stopped; run `velocity cluster start --directory %s`".formatted(getDirectory()));
+        }
+        return state.nodes().stream().map(LocalNode::address).collect(Collectors.joining(","));
+    }
+
+    public List<String> getZones() {
+        return LabTopology.ZONES;
+    }
+
+    /** Returns a factory of threads for a client in {@code zone}. In a zone lab, their sockets are in that zone. */
+    public ThreadFactory getThreadFactory(String zone) {
+        ZoneLab lab = getState().lab();
+        return lab == null || !ZoneLab.isRoot()
+                ? Thread.ofPlatform().name("client-" + zone + "-", 0).daemon().factory()
+                : lab.createClientThreadFactory(zone);
+    }
+
+    public ZoneLab getLab() {
+        ZoneLab lab = getState().lab();
+        if (lab == null) {
+            throw new IllegalStateException("the cluster was started without --network-namespaces");
+        }
+        return lab;
+    }
+
+    /** Returns the CPUs of this process that no node is pinned to. */
+    public CpuSet getRemainingCpus() {
+        return getState().plan().getRemainingCpus(CpuSet.getAllowedCpus());
+    }
+
+    private void prepareCluster(ClusterSettings settings) {
+        ClusterState previous = files.hasState() ? getState() : null;
+        ClusterPlan plan = previous == null
+                ? ClusterPlan.createPlan(settings)
+                : previous.plan().applySettings(settings);
+        files.installSchema(settings.schemaFile(), installation.getDefaultSchema());
+        if (previous != null) {
+            boolean hasRunningNode =
+                    previous.nodes().stream().anyMatch(node -> node.getProcess().isRunning());
+            boolean hasNetwork =
+                    previous.lab() == null ? hasRunningNode : previous.lab().isRunning();
+            if (hasNetwork && plan.equals(previous.plan())) {
+                return;
+            }
+            if (hasNetwork && hasRunningNode) {
+                throw new IllegalArgumentException(
+                        "the options differ from those of the running cluster; run `velocity cluster stop` first");
+            }
+            stopProcesses(previous);
+        }
+        ClusterState state = ClusterState.createState(files.directory(), plan, null);
+        if (plan.zoneRoundTripMicros() != null) {
+            LabOptions options = LabOptions.createDefaults(
+                    Duration.ofNanos(plan.zoneRoundTripMicros() * 1000),
+                    plan.getRemainingCpus(CpuSet.getAllowedCpus()));
+            state = ClusterState.createState(files.directory(), plan, ZoneLab.startLab(files.directory(), options));
+        }
+        files.writeState(state);
+    }
+
+    private void launchUnlessRunning(int nodeId) {
+        ClusterState state = getState();
+        LocalNode node = state.getNode(nodeId);
+        if (node.getProcess().isRunning()) {
+            return;
+        }
+        files.writeNodeConfig(state, node);
+        List<String> command = new ArrayList<>(CpuSet.parseList(node.cpus()).getCommandPrefix());
+        if (state.lab() != null) {
+            command.addAll(state.lab().getNodeCommandPrefix(node.zone()));
+        }
+        command.addAll(installation.createNodeCommand(node.getConfigFile()));
+        logOffsetsByNodeId.put(nodeId, node.getLogFile().toFile().length());
+        files.writeState(state.withPid(nodeId, DetachedProcess.startProcess(command, node.getLogFile())));
+    }
+
+    private static void stopProcesses(ClusterState state) {
+        DetachedProcess.stopProcesses(
+                state.nodes().stream().map(LocalNode::getProcess).toList());
+        if (state.lab() != null) {
+            state.lab().stopLab();
+        }
+    }
+
+    private LocalNode getStoppedNode(int nodeId) {
+        LocalNode node = getNode(nodeId);
+        if (node.getProcess().isRunning()) {
+            throw new IllegalStateException("node id=%d is running; stop or kill it first".formatted(nodeId));
+        }
+        return node;
+    }
+
+    private String describeNodeFailure(LocalNode node, String failure) {
+        String logTail = DetachedProcess.readLogTail(node.getLogFile(), logOffsetsByNodeId.getOrDefault(node.id(), 0L));
+        return "node %d %s. The end of %s:%n%s".formatted(node.id(), failure, node.getLogFile(), logTail);
+    }
+}

@@ -1,0 +1,167 @@
+package com.nivaro.velocity.testkit.lab;
+
+import static com.nivaro.velocity.testkit.lab.LabTopology.ZONES;
+
+import com.nivaro.velocity.testkit.os.DetachedProcess;
+import com.nivaro.velocity.testkit.os.Polling;
+import com.nivaro.velocity.testkit.os.Programs;
+import com.sun.security.auth.module.UnixSystem;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A handle to a lab, which any process of root can use. Cuts add up until {@link #healNetwork}. They drop packets
+ * silently at the destination, and never affect the host's own access to the nodes.
+ *
+ * @param pid of the {@link LabSupervisor}
+ * @param logFile the supervisor's output; its directory holds the files of the lab's nodes
+ * @param usesTun whether the delay comes from the delay lines and not from netem
+ */
+public record ZoneLab(int id, long pid, String logFile, long roundTripMicros, boolean usesTun) {
+    /** Whose packets a cut drops. */
+    public enum CutScope {
+        /** Only those between nodes: clients in every zone still reach every node. */
+        NODES,
+        NODES_AND_CLIENTS
+    }
+
+    private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
+    private static final Pattern READY_LINE = Pattern.compile(LabSupervisor.READY_PREFIX + "([0-9]+) (true|false)");
+    private static final List<String> SUPERVISOR_JVM_OPTIONS = List.of(
+            "-XX:+UseSerialGC",
+            "-Xmx128m",
+            "-XX:MaxDirectMemorySize=256m",
+            "-XX:+PerfDisableSharedMem",
+            "--enable-native-access=ALL-UNNAMED");
+
+    public static boolean isRoot() {
+        return new UnixSystem().getUid() == 0;
+    }
+
+    /**
+     * Starts a lab for the nodes whose files are under {@code directory}. The directory determines the lab's id, and
+     * so its addresses, unless another lab has that id. Throws {@link LabUnavailableException} on failure.
+     */
+    public static ZoneLab startLab(Path directory, LabOptions options) {
+        if (!isRoot()) {
+            throw new LabUnavailableException("network namespaces need root");
+        }
+        Path logFile = directory.toAbsolutePath().resolve("zone-lab.log");
+        long logOffset = logFile.toFile().length();
+        List<String> command = new ArrayList<>(options.cpus().getCommandPrefix());
+        command.addAll(Programs.createJavaCommand(SUPERVISOR_JVM_OPTIONS, LabSupervisor.class.getName()));
+        List.of(logFile, logFile.toString().hashCode(), options.roundTrip(), options.idleTimeout(), options.lifetime())
+                .forEach(argument -> command.add(argument.toString()));
+        DetachedProcess supervisor =
+                new DetachedProcess(DetachedProcess.startProcess(command, logFile), logFile.toString());
+        Polling.waitUntil(
+                START_TIMEOUT,
+                () -> !supervisor.isRunning()
+                        || READY_LINE
+                                .matcher(DetachedProcess.readLogTail(logFile, logOffset))
+                                .find());
+        String output = DetachedProcess.readLogTail(logFile, logOffset);
+        Matcher readyLine = READY_LINE.matcher(output);
+        if (!readyLine.find()) {
+            DetachedProcess.stopProcesses(List.of(supervisor));
+            throw new LabUnavailableException("the zone lab did not start: " + output);
+        }
+        return new ZoneLab(
+                Integer.parseInt(readyLine.group(1)),
+                supervisor.pid(),
+                logFile.toString(),
+                options.roundTrip().toNanos() / 1000,
+                Boolean.parseBoolean(readyLine.group(2)));
+    }
+
+    /** Stops the lab's nodes and deletes its network. */
+    public void stopLab() {
+        DetachedProcess.stopProcesses(List.of(getSupervisor()));
+        LabSupervisor.deleteAbandonedNetwork(getTopology());
+    }
+
+    public boolean isRunning() {
+        return getSupervisor().isRunning();
+    }
+
+    public DetachedProcess getSupervisor() {
+        return new DetachedProcess(pid, logFile);
+    }
+
+    public LabTopology getTopology() {
+        return new LabTopology(id);
+    }
+
+    /** Returns the prefix that makes a command run as a node of {@code zone}. */
+    public List<String> getNodeCommandPrefix(String zone) {
+        return getZoneNamespace(zone).getCommandPrefix();
+    }
+
+    /** Returns a factory of threads whose sockets are those of a client in {@code zone}. */
+    public ThreadFactory createClientThreadFactory(String zone) {
+        checkRunning();
+        return new NetworkNamespace(getTopology().getClientNamespace(zone)).createThreadFactory();
+    }
+
+    /** Drops the packets from {@code sourceZone} to {@code destinationZone}, but not those in the other direction. */
+    public void cutOneWay(String sourceZone, String destinationZone, CutScope scope) {
+        if (sourceZone.equals(destinationZone)) {
+            throw new IllegalArgumentException("a cut needs two zones, but both are '%s'".formatted(sourceZone));
+        }
+        String sources = formatAddresses(sourceZone, scope);
+        String destinations = formatAddresses(destinationZone, scope);
+        getZoneNamespace(destinationZone).runNftCommands("""
+                add table ip lab
+                add chain ip lab cuts { type filter hook prerouting priority 0; }
+                add rule ip lab cuts ip saddr { %s } ip daddr { %s } drop
+                """.formatted(sources, destinations));
+    }
+
+    /** Cuts the link between two zones in both directions. Both still reach the third zone. */
+    public void cutLink(String firstZone, String secondZone, CutScope scope) {
+        cutOneWay(firstZone, secondZone, scope);
+        cutOneWay(secondZone, firstZone, scope);
+    }
+
+    /** Cuts {@code zone} off from both other zones, in both directions. */
+    public void isolateZone(String zone, CutScope scope) {
+        LabTopology.getOtherZones(zone).forEach(otherZone -> cutLink(zone, otherZone, scope));
+    }
+
+    /** Delays what other zones' nodes send to the nodes of {@code zone}. Replaces any earlier extra delay. */
+    public void setReplicationDelay(String zone, Duration extraDelay) {
+        checkRunning();
+        ZoneLinks.selectLinks(getTopology(), Duration.ofNanos(roundTripMicros * 1000), usesTun)
+                .setReplicationDelay(LabTopology.checkZone(zone), extraDelay);
+    }
+
+    /** Removes every cut and the extra delay. */
+    public void healNetwork() {
+        ZONES.forEach(zone -> getZoneNamespace(zone).runNftCommands("flush ruleset\n"));
+        setReplicationDelay(ZONES.getFirst(), Duration.ZERO);
+    }
+
+    private String formatAddresses(String zone, CutScope scope) {
+        String nodeAddress = getTopology().getNodeAddress(zone);
+        return scope == CutScope.NODES
+                ? nodeAddress
+                : nodeAddress + ", " + getTopology().getClientAddress(zone);
+    }
+
+    private NetworkNamespace getZoneNamespace(String zone) {
+        checkRunning();
+        return new NetworkNamespace(getTopology().getZoneNamespace(zone));
+    }
+
+    // Once the supervisor has exited, another lab can have this id.
+    private void checkRunning() {
+        if (!isRunning()) {
+            throw new IllegalStateException("the zone lab is not running; see " + logFile);
+        }
+    }
+}

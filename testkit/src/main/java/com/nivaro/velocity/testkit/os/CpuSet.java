@@ -1,0 +1,52 @@
+package com.nivaro.velocity.testkit.os;
+
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** CPU numbers that a process is pinned to. An empty set means that it is not pinned. */
+public record CpuSet(List<Integer> cpus) {
+    public static final CpuSet UNPINNED = new CpuSet(List.of());
+
+    /** Returns the CPUs that this process may run on. */
+    public static CpuSet getAllowedCpus() {
+        return parseList(new DetachedProcess(ProcessHandle.current().pid(), "").readStatusField("Cpus_allowed_list"));
+    }
+
+    /** Parses the kernel's list format, such as {@code 0-3,8}. */
+    public static CpuSet parseList(String text) {
+        return new CpuSet(Stream.of(text.split(","))
+                .filter(range -> !range.isEmpty())
+                .map(range -> range.split("-"))
+                .flatMap(bounds -> IntStream.rangeClosed(
+                                Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))
+                        .boxed())
+                .toList());
+    }
+
+    public int getCount() {
+        return cpus.size();
+    }
+
+    public CpuSet getSubset(int fromIndex, int toIndex) {
+        return new CpuSet(cpus.subList(fromIndex, toIndex));
+    }
+
+    public String formatList() {
+        return cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
+    }
+
+    /** Returns the prefix that makes a command run on these CPUs. */
+    public List<String> getCommandPrefix() {
+        return cpus.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", formatList());
+    }
+
+    /** Pins every thread of this process, and thereby those that it starts later. */
+    public void pinCurrentProcess() {
+        if (!cpus.isEmpty()) {
+            String pid = Long.toString(ProcessHandle.current().pid());
+            Programs.runProgram("taskset", "--all-tasks", "--pid", "--cpu-list", formatList(), pid);
+        }
+    }
+}
