@@ -17,7 +17,7 @@ public record ClusterStatus(
      * One node.
      *
      * @param reachable whether every shard answered
-     * @param counters summed over the shards that answered
+     * @param counters summed over its shards; empty if it is unreachable
      */
     public record Node(int id, String zone, String address, boolean reachable, Map<String, Long> counters) {}
 

@@ -1,0 +1,77 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.concurrent.CompletableFuture;
+
+/** One call of the public API: what its requests share, and how they are built. */
+record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
+    <T> CompletableFuture<T> submitWrite(FrameType type, int partition, ByteWriter body, Request.Decoder<T> decoder) {
+        return submitter.submit(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
+    }
+
+    /** Sends {@code query} after the freshness bounds that every read starts with. */
+    <T> CompletableFuture<T> submitRead(
+            FrameType type,
+            int partition,
+            boolean secondaryKey,
+            ByteWriter query,
+            ReadOptions options,
+            Request.Decoder<T> decoder) {
+        ByteWriter body = new ByteWriter(query.getSize() + 48).writeVarLong(options.maxStalenessMillis());
+        boolean hasMinPosition = writeMinPositions(body, partition, secondaryKey, options);
+        body.writeBytes(query.getArray(), 0, query.getSize());
+        Request<T> request = new Request<>(Request.Kind.READ, type, partition, body, deadlineNanos, decoder);
+        request.readClass = PartitionRoute.getReadClass(options.maxStalenessMillis() > 0, hasMinPosition, secondaryKey);
+        request.pinnedNodeId = options.pinnedNodeId();
+        if (request.pinnedNodeId != NodeAddress.NO_NODE && !hasReplica(request.pinnedNodeId, partition)) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "pinnedNodeId=%d holds no replica of partition %d".formatted(request.pinnedNodeId, partition));
+        }
+        return submitter.submit(request);
+    }
+
+    /** Sends a request with an empty body to the shard of {@code partition}, or to {@code shardIndex} if it is set. */
+    <T> CompletableFuture<T> submitOperatorRequest(
+            FrameType type, int nodeId, int partition, int shardIndex, Request.Decoder<T> decoder) {
+        Request<T> request =
+                new Request<>(Request.Kind.OPERATOR, type, partition, new ByteWriter(0), deadlineNanos, decoder);
+        request.pinnedNodeId = nodeId;
+        request.shardIndex = shardIndex;
+        return submitter.submit(request);
+    }
+
+    boolean hasReplica(int nodeId, int partition) {
+        return cluster.getLayout().getReplicas(partition).stream().anyMatch(node -> node.id() == nodeId);
+    }
+
+    /** Only a secondary key depends on partitions other than its own. Returns whether any position was written. */
+    private boolean writeMinPositions(ByteWriter body, int partition, boolean secondaryKey, ReadOptions options) {
+        Token token = options.minPosition();
+        if (token != null) {
+            token.requireCluster(cluster.getLayout());
+        }
+        int firstPartition = secondaryKey ? 0 : partition;
+        long[] offsets = new long[secondaryKey ? cluster.getLayout().getPartitionCount() : 1];
+        int count = 0;
+        for (int index = 0; index < offsets.length; index++) {
+            // A read without staleness reflects the client's acknowledged writes anyway.
+            long writtenOffset =
+                    options.maxStalenessMillis() > 0 ? cluster.getWrittenOffset(firstPartition + index) : 0;
+            offsets[index] = Math.max(writtenOffset, token == null ? 0 : token.getOffset(firstPartition + index));
+            count += offsets[index] > 0 ? 1 : 0;
+        }
+        body.writeVarLong(count);
+        for (int index = 0; index < offsets.length; index++) {
+            if (offsets[index] > 0) {
+                body.writeVarLong(firstPartition + index).writeVarLong(offsets[index]);
+            }
+        }
+        return count > 0;
+    }
+}

@@ -1,0 +1,93 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.Welcome;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** What callers need to encode requests: the layout, the schema and the offsets of their own writes. Thread-safe. */
+final class ClusterMetadata {
+    private final ClusterLayout layout;
+    private final SchemaDescriptor schema;
+    private final Map<String, StreamCodec> streams = new LinkedHashMap<>();
+
+    /** By partition; null without read-your-writes. */
+    private final @Nullable AtomicLongArray writtenOffsets;
+
+    ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, boolean readYourWrites) {
+        this.layout = layout;
+        this.schema = schema;
+        writtenOffsets = readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null;
+        for (SchemaDescriptor.Stream stream : schema.streams()) {
+            streams.put(stream.name(), new StreamCodec(streams.size(), stream));
+        }
+    }
+
+    ClusterLayout getLayout() {
+        return layout;
+    }
+
+    UUID getClusterId() {
+        return layout.getClusterId();
+    }
+
+    SchemaDescriptor getSchema() {
+        return schema;
+    }
+
+    StreamCodec getStream(String name) {
+        StreamCodec stream = streams.get(name);
+        if (stream == null) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_STREAM,
+                    "unknown stream '%s'; the schema has %s".formatted(name, streams.keySet()));
+        }
+        return stream;
+    }
+
+    /** Writes a validated key and returns its partition. */
+    int writePartitionKey(ByteWriter body, String name, String value) {
+        int offset = body.getSize();
+        FieldCodec.writeKey(body, name, value);
+        return ClusterLayout.findPartition(
+                body.getArray(), offset, body.getSize() - offset, layout.getPartitionCount());
+    }
+
+    /** Called on the I/O thread, before the write's future completes. */
+    void recordWrite(Position position) {
+        if (writtenOffsets != null && position.offset() > writtenOffsets.get(position.partition())) {
+            writtenOffsets.setRelease(position.partition(), position.offset());
+        }
+    }
+
+    long getWrittenOffset(int partition) {
+        return writtenOffsets == null ? 0 : writtenOffsets.get(partition);
+    }
+
+    /** Throws unless the sender of {@code welcome} interprets requests as they are encoded here. */
+    void requireCompatible(Welcome welcome, int expectedNodeId) {
+        ClusterLayout other = welcome.layout();
+        if (welcome.nodeId() != expectedNodeId || !other.getClusterId().equals(getClusterId())) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "found node %d of cluster %s, expected node %d of cluster %s"
+                            .formatted(welcome.nodeId(), other.getClusterId(), expectedNodeId, getClusterId()));
+        }
+        if (other.getPartitionCount() != layout.getPartitionCount()
+                || other.getNodes().size() != layout.getNodes().size()
+                || !welcome.schema().equals(schema)) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "the schema or layout of node %d differs from the one that this client started with"
+                            .formatted(expectedNodeId));
+        }
+    }
+}

@@ -1,0 +1,257 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.Welcome;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The connection to one shard of one node. It replaces its socket until it is closed. Confined to the I/O thread. */
+final class Connection {
+    static final long HEALTH_CHECK_INTERVAL_MILLIS = 50;
+
+    // Durations of silence, in health checks. A pause of the client itself therefore counts as one interval.
+    private static final int PROBE_AFTER_CHECKS = 2;
+    private static final int IDLE_PROBE_AFTER_CHECKS = 40;
+    private static final int REPLACE_AFTER_CHECKS = 22;
+    private static final int WELCOME_TIMEOUT_CHECKS = 60;
+
+    private static final int CONNECT_TIMEOUT_MILLIS = 500;
+    private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
+    private static final long PING_REQUEST_ID = RequestTable.MIN_REQUEST_ID - 1;
+    private static final ByteWriter EMPTY_BODY = new ByteWriter(0);
+    private static final Backoff RECONNECT_BACKOFF = new Backoff(4, 200);
+    private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
+
+    private final ConnectionPool pool;
+    private final EventLoop eventLoop;
+    private final InetSocketAddress address;
+    private final int nodeId;
+    private final int shardIndex;
+    private final ByteWriter output = new ByteWriter(4096);
+    private @Nullable Channel channel;
+    private boolean ready;
+    private boolean closed;
+    private boolean probing;
+    private int failureCount;
+    private int unansweredCount;
+    private int silentCheckCount;
+    private String lastFailure = "no answer yet";
+
+    /** {@code nodeId} is {@link NodeAddress#NO_NODE} for a seed address, which may lead to any node. */
+    Connection(ConnectionPool pool, EventLoop eventLoop, InetSocketAddress address, int nodeId, int shardIndex) {
+        this.pool = pool;
+        this.eventLoop = eventLoop;
+        this.address = address;
+        this.nodeId = nodeId;
+        this.shardIndex = shardIndex;
+    }
+
+    int getNodeId() {
+        return nodeId;
+    }
+
+    InetSocketAddress getAddress() {
+        return address;
+    }
+
+    boolean isReady() {
+        return ready;
+    }
+
+    boolean isWritable() {
+        return ready && channel != null && channel.isWritable();
+    }
+
+    /** Returns whether the latest socket has failed and no new one has been welcomed. */
+    boolean hasFailed() {
+        return failureCount > 0;
+    }
+
+    String describeState() {
+        return "%s:%d: %s".formatted(address.getHostString(), address.getPort(), ready ? "connected" : lastFailure);
+    }
+
+    void open() {
+        if (closed) {
+            return;
+        }
+        silentCheckCount = 0;
+        ChannelFuture connectFuture = new Bootstrap()
+                .group(eventLoop)
+                .channel(NettyTransport.getChannelClass())
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+                .option(ChannelOption.RECVBUF_ALLOCATOR, new AdaptiveRecvByteBufAllocator(4096, 16384, 262144))
+                .option(
+                        ChannelOption.WRITE_BUFFER_WATER_MARK,
+                        new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES))
+                .handler(new SocketHandler())
+                .connect(address);
+        Channel newChannel = connectFuture.channel();
+        channel = newChannel;
+        connectFuture.addListener(result -> {
+            if (!result.isSuccess()) {
+                replaceSocket(newChannel, String.valueOf(result.cause().getMessage()));
+            } else if (newChannel.equals(channel)) {
+                int prefixOffset = FrameType.HELLO.beginFrame(output);
+                new Hello(Hello.Role.CLIENT, shardIndex).write(output);
+                output.endLengthPrefix(prefixOffset);
+                flush();
+            }
+        });
+    }
+
+    /** Buffers a request until the pool's next flush. */
+    void writeRequest(FrameType type, long requestId, int partition, long timeoutMillis, ByteWriter body) {
+        if (output.isEmpty()) {
+            pool.requestFlush(this);
+        }
+        if (unansweredCount++ == 0) {
+            silentCheckCount = 0;
+        }
+        int prefixOffset = type.beginFrame(output);
+        output.writeVarLong(requestId).writeVarLong(partition).writeVarLong(timeoutMillis);
+        output.writeBytes(body.getArray(), 0, body.getSize()).endLengthPrefix(prefixOffset);
+    }
+
+    void flush() {
+        if (channel != null && !output.isEmpty()) {
+            ByteBuf bytes =
+                    channel.alloc().ioBuffer(output.getSize()).writeBytes(output.getArray(), 0, output.getSize());
+            output.clear();
+            channel.writeAndFlush(bytes, channel.voidPromise());
+        }
+    }
+
+    /** Probes a silent socket, then replaces it: TCP's own retransmission can lag seconds behind a healed cut. */
+    void checkHealth() {
+        silentCheckCount++;
+        if (!ready) {
+            if (silentCheckCount >= WELCOME_TIMEOUT_CHECKS) {
+                replaceSocket(channel, "no answer to HELLO");
+            }
+        } else if (probing) {
+            if (silentCheckCount >= REPLACE_AFTER_CHECKS) {
+                replaceSocket(channel, "no answer to PING");
+            }
+        } else if (silentCheckCount >= (unansweredCount > 0 ? PROBE_AFTER_CHECKS : IDLE_PROBE_AFTER_CHECKS)) {
+            probing = true;
+            writeRequest(FrameType.PING, PING_REQUEST_ID, 0, Limits.MAX_TIMEOUT_MILLIS, EMPTY_BODY);
+        }
+    }
+
+    void reconnect(String reason) {
+        replaceSocket(channel, reason);
+    }
+
+    void close() {
+        closed = true;
+        replaceSocket(channel, "closed by the client");
+    }
+
+    private void replaceSocket(@Nullable Channel failedChannel, String reason) {
+        if (failedChannel == null || !failedChannel.equals(channel)) {
+            return;
+        }
+        boolean wasReady = ready;
+        channel = null;
+        ready = false;
+        probing = false;
+        unansweredCount = 0;
+        lastFailure = reason;
+        output.clear();
+        if (failedChannel.isRegistered()) {
+            failedChannel.close();
+        }
+        if (!closed) {
+            eventLoop.schedule(this::open, RECONNECT_BACKOFF.computeDelayNanos(failureCount), TimeUnit.NANOSECONDS);
+        }
+        failureCount = Math.min(failureCount + 1, Short.MAX_VALUE);
+        LOGGER.debug("no connection to shard {} of {}: {}", shardIndex, address, reason);
+        if (wasReady || failureCount == 1) {
+            pool.onDisconnected(this);
+        }
+    }
+
+    private void receiveFrame(ByteReader frame) {
+        FrameType type = FrameType.read(frame);
+        if (ready && type == FrameType.RESPONSE) {
+            unansweredCount--;
+            pool.onResponse(this, frame);
+        } else if (ready && type == FrameType.OWNER_CHANGED) {
+            pool.updateOwner(PartitionOwner.read(frame));
+        } else if (!ready && type == FrameType.WELCOME) {
+            Welcome welcome = Welcome.read(frame);
+            if (pool.acceptWelcome(this, welcome)) {
+                ready = true;
+                failureCount = 0;
+                pool.onReady(welcome.owners());
+            }
+        } else if (type == FrameType.RESPONSE) {
+            frame.readVarLong();
+            throw new VelocityException(ErrorCode.fromWireCode(frame.readByte()), frame.readString());
+        } else {
+            throw new MalformedDataException("unexpected frame type %s".formatted(type));
+        }
+    }
+
+    /** Receives the events of one socket, and ignores them once that socket has been replaced. */
+    private final class SocketHandler extends ChannelInboundHandlerAdapter {
+        private final FrameSplitter splitter = new FrameSplitter();
+
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object message) {
+            try {
+                splitter.addBytes((ByteBuf) message);
+            } finally {
+                ReferenceCountUtil.release(message);
+            }
+            while (context.channel().equals(channel)) {
+                probing = false;
+                silentCheckCount = 0;
+                ByteReader frame = splitter.pollFrame();
+                if (frame == null) {
+                    return;
+                }
+                receiveFrame(frame);
+            }
+        }
+
+        @Override
+        public void channelInactive(ChannelHandlerContext context) {
+            replaceSocket(context.channel(), "closed by the node");
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException) && failureCount == 0) {
+                LOGGER.warn("closing the connection to shard {} of {}", shardIndex, address, cause);
+            }
+            replaceSocket(context.channel(), String.valueOf(cause.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,188 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.Welcome;
+import io.netty.channel.EventLoop;
+import java.net.InetSocketAddress;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Discovers the cluster, then keeps a connection to each shard of each node. Confined to the I/O thread, except where noted. */
+final class ConnectionPool {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
+
+    private final Dispatcher dispatcher;
+    private final EventLoop eventLoop;
+    private final ClientOptions options;
+
+    /** The seed connections are under {@link NodeAddress#NO_NODE} until one of them is welcomed. */
+    private final Map<Integer, List<Connection>> connectionsByNode = new ConcurrentHashMap<>();
+
+    private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
+    private PartitionRoute[] routes = {};
+    private volatile @Nullable ClusterMetadata metadata;
+
+    ConnectionPool(Dispatcher dispatcher, EventLoop eventLoop, ClientOptions options) {
+        this.dispatcher = dispatcher;
+        this.eventLoop = eventLoop;
+        this.options = options;
+    }
+
+    void start() {
+        List<Connection> seeds = options.servers().stream()
+                .map(address -> new Connection(this, eventLoop, address, NodeAddress.NO_NODE, 0))
+                .toList();
+        connectionsByNode.put(NodeAddress.NO_NODE, seeds);
+        seeds.forEach(Connection::open);
+        eventLoop.scheduleWithFixedDelay(
+                () -> forEachConnection(Connection::checkHealth),
+                Connection.HEALTH_CHECK_INTERVAL_MILLIS,
+                Connection.HEALTH_CHECK_INTERVAL_MILLIS,
+                TimeUnit.MILLISECONDS);
+    }
+
+    /** Returns null until a node has answered. Thread-safe. */
+    @Nullable
+    ClusterMetadata getMetadata() {
+        return metadata;
+    }
+
+    /** Returns an immutable list, by shard index. Thread-safe. */
+    List<Connection> getConnections(int nodeId) {
+        return connectionsByNode.getOrDefault(nodeId, List.of());
+    }
+
+    PartitionRoute getRoute(int partition) {
+        return routes[partition];
+    }
+
+    void requestFlush(Connection connection) {
+        unflushedConnections.add(connection);
+        dispatcher.requestFlush();
+    }
+
+    void flush() {
+        Connection connection;
+        while ((connection = unflushedConnections.poll()) != null) {
+            connection.flush();
+        }
+    }
+
+    void close() {
+        forEachConnection(Connection::close);
+    }
+
+    /** Returns whether {@code connection} can carry requests; if not, it has been replaced by others. */
+    boolean acceptWelcome(Connection connection, Welcome welcome) {
+        if (welcome.shardCount() < 1 || welcome.shardCount() > Limits.MAX_PARTITION_COUNT) {
+            throw new MalformedDataException(
+                    "shard_count=%d is outside 1 to %d".formatted(welcome.shardCount(), Limits.MAX_PARTITION_COUNT));
+        }
+        ClusterMetadata cluster = metadata;
+        if (cluster == null) {
+            connectCluster(connection.getAddress(), welcome);
+            return false;
+        }
+        NodeAddress node = cluster.getLayout().getNode(connection.getNodeId());
+        if (welcome.nodeId() != node.id() && !connection.getAddress().equals(getAdvertisedAddress(node))) {
+            // The seed address leads to several nodes, as a load balancer's does.
+            reconnectNode(cluster.getLayout(), node.id(), getAdvertisedAddress(node), welcome.shardCount());
+            return false;
+        }
+        cluster.requireCompatible(welcome, node.id());
+        if (welcome.shardCount() != getConnections(node.id()).size()) {
+            reconnectNode(cluster.getLayout(), node.id(), connection.getAddress(), welcome.shardCount());
+            return false;
+        }
+        return true;
+    }
+
+    void onReady(List<PartitionOwner> owners) {
+        owners.forEach(this::updateOwner);
+        dispatcher.dispatchWaitingRequests();
+    }
+
+    void onResponse(Connection connection, ByteReader response) {
+        dispatcher.onResponse(connection, response);
+    }
+
+    void onDisconnected(Connection connection) {
+        dispatcher.onDisconnected(connection);
+    }
+
+    void updateOwner(PartitionOwner owner) {
+        if (owner.partition() < routes.length && routes[owner.partition()].updateOwner(owner.nodeId(), owner.epoch())) {
+            dispatcher.onOwnerChanged(owner.partition());
+        }
+    }
+
+    private void connectCluster(InetSocketAddress seedAddress, Welcome welcome) {
+        ClusterLayout layout = welcome.layout();
+        ClusterMetadata cluster = new ClusterMetadata(layout, welcome.schema(), options.readYourWrites());
+        List<String> zones =
+                layout.getReplicas(0).stream().map(NodeAddress::zone).toList();
+        String zone = options.zone();
+        if (zone == null || !zones.contains(zone)) {
+            zone = layout.getNode(welcome.nodeId()).zone();
+            if (options.zone() != null) {
+                LOGGER.warn("zone '{}' is not one of {}; reading from zone '{}'", options.zone(), zones, zone);
+            }
+        }
+        int localIndex = zones.indexOf(zone);
+        routes = IntStream.range(0, layout.getPartitionCount())
+                .mapToObj(partition -> new PartitionRoute(localIndex))
+                .toArray(PartitionRoute[]::new);
+        getConnections(NodeAddress.NO_NODE).forEach(Connection::close);
+        connectionsByNode.remove(NodeAddress.NO_NODE);
+        for (NodeAddress node : layout.getNodes()) {
+            // The seed address is known to work. Other nodes are assumed to have as many shards until they answer.
+            reconnectNode(
+                    layout,
+                    node.id(),
+                    node.id() == welcome.nodeId() ? seedAddress : getAdvertisedAddress(node),
+                    welcome.shardCount());
+        }
+        metadata = cluster;
+        onReady(welcome.owners());
+    }
+
+    private void reconnectNode(ClusterLayout layout, int nodeId, InetSocketAddress address, int shardCount) {
+        List<Connection> oldConnections = getConnections(nodeId);
+        List<Connection> connections = IntStream.range(0, shardCount)
+                .mapToObj(shardIndex -> new Connection(this, eventLoop, address, nodeId, shardIndex))
+                .toList();
+        // Closing ends the pending attempts, which refer to the elements of the routes, so it comes first.
+        oldConnections.forEach(Connection::close);
+        connectionsByNode.put(nodeId, connections);
+        NodeAddress node = layout.getNode(nodeId);
+        for (int partition = 0; partition < routes.length; partition++) {
+            int index = layout.getReplicas(partition).indexOf(node);
+            if (index >= 0) {
+                routes[partition].connections[index] = connections.get(layout.getShardIndex(partition, shardCount));
+            }
+        }
+        connections.forEach(Connection::open);
+    }
+
+    private void forEachConnection(Consumer<Connection> action) {
+        connectionsByNode.values().forEach(connections -> connections.forEach(action));
+    }
+
+    private static InetSocketAddress getAdvertisedAddress(NodeAddress node) {
+        return InetSocketAddress.createUnresolved(node.host(), node.port());
+    }
+}

@@ -1,0 +1,188 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Decisions, outcome lookups and the outcome feed. */
+final class DecisionCalls {
+    private static final String IDEMPOTENCY_KEY_LABEL = "the idempotency key";
+
+    private DecisionCalls() {}
+
+    /** Binds the idempotency key to the request in its own partition, then decides in the primary key's. */
+    static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
+        ClusterMetadata cluster = call.cluster();
+        StreamCodec stream = cluster.getStream(streamName);
+        int decisionIndex = stream.getDecisionIndex(request.getDecision());
+        ByteWriter body = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(decisionIndex);
+        int bindingPartition = cluster.writePartitionKey(body, IDEMPOTENCY_KEY_LABEL, request.getIdempotencyKey());
+        int keyPartition = cluster.writePartitionKey(body, "key", request.getKey());
+        String eventId = request.getEventId();
+        body.writeBoolean(eventId != null);
+        if (eventId != null) {
+            FieldCodec.writeKey(body, "event_id", eventId);
+        }
+        FieldCodec parameters = stream.getParameters(decisionIndex);
+        parameters.writeValues(body, parameters.resolveValues(request.getParameters()));
+        EventCalls.requireSize(body, "decision request");
+        return call.submitWrite(
+                        FrameType.BIND,
+                        bindingPartition,
+                        body,
+                        (answer, partition, nodeId) -> Position.read(answer, partition))
+                .thenCompose(bound ->
+                        call.submitWrite(FrameType.DECIDE, keyPartition, body, (answer, partition, nodeId) -> {
+                            DecisionResult result =
+                                    readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
+                            cluster.recordWrite(result.position());
+                            return result;
+                        }));
+    }
+
+    static CompletableFuture<Optional<DecisionResult>> findOutcome(
+            Call call, String streamName, String decisionName, String idempotencyKey, ReadOptions options) {
+        StreamCodec stream = call.cluster().getStream(streamName);
+        stream.getDecisionIndex(decisionName);
+        ByteWriter query = new ByteWriter();
+        int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
+        // "No outcome" cannot carry a stale label, so it must be current.
+        ReadOptions current = options.withMaxStalenessMillis(0);
+        Request.Decoder<Optional<Integer>> bindingDecoder = (answer, partition, nodeId) -> {
+            ReadHeader.read(answer, partition);
+            return answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty();
+        };
+        Request.Decoder<Optional<DecisionResult>> outcomeDecoder = (answer, partition, nodeId) -> {
+            ReadHeader.read(answer, partition);
+            return answer.readBoolean()
+                    ? readOutcome(call.cluster(), stream, true, answer, partition)
+                            .filter(outcome -> outcome.decision().equals(decisionName))
+                    : Optional.empty();
+        };
+        return call.submitRead(FrameType.READ_BINDING, bindingPartition, false, query, current, bindingDecoder)
+                .thenCompose(keyPartition -> keyPartition.isEmpty()
+                        ? CompletableFuture.completedFuture(Optional.empty())
+                        : call.submitRead(
+                                FrameType.READ_OUTCOME, keyPartition.get(), false, query, current, outcomeDecoder));
+    }
+
+    static CompletableFuture<OutcomePage> readOutcomes(
+            Call call, String streamName, @Nullable String cursorText, int limit, ReadOptions options) {
+        StreamCodec stream = call.cluster().getStream(streamName);
+        if (limit < 1 || limit > VelocityClient.MAX_OUTCOME_PAGE_SIZE) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "limit=%d is outside 1 to %d".formatted(limit, VelocityClient.MAX_OUTCOME_PAGE_SIZE));
+        }
+        OutcomeCursor cursor =
+                OutcomeCursor.parse(cursorText, streamName, call.cluster().getLayout());
+        int partitionCount = call.cluster().getLayout().getPartitionCount();
+        // Twice the even share fills most pages without fetching many outcomes that do not fit.
+        int partitionLimit =
+                Math.min(Math.min(limit, Limits.MAX_OUTCOME_FEED_COUNT), Math.max(32, 2 * limit / partitionCount));
+        List<CompletableFuture<List<DecisionResult>>> reads = new ArrayList<>();
+        for (int index = 0; index < partitionCount; index++) {
+            ByteWriter query = new ByteWriter()
+                    .writeVarLong(stream.getId())
+                    .writeVarLong(cursor.getConsumedCount(index))
+                    .writeVarLong(partitionLimit);
+            reads.add(call.submitRead(
+                    FrameType.READ_OUTCOME_FEED,
+                    index,
+                    false,
+                    query,
+                    options.withMaxStalenessMillis(0),
+                    (answer, partition, nodeId) -> {
+                        ReadHeader.read(answer, partition);
+                        return answer.readList(
+                                element -> readOwnOutcome(call.cluster(), stream, true, element, partition));
+                    }));
+        }
+        return Futures.whenAllDone(reads, () -> createPage(reads, cursor, limit));
+    }
+
+    /** Takes the oldest outcomes first. A partition that failed is skipped, unless the page would seem to be the end. */
+    private static OutcomePage createPage(
+            List<CompletableFuture<List<DecisionResult>>> reads, OutcomeCursor cursor, int limit) {
+        List<DecisionResult> outcomes = reads.stream()
+                .filter(read -> !read.isCompletedExceptionally())
+                .flatMap(read -> read.join().stream())
+                // The sort is stable and log time never decreases, so each partition keeps its order.
+                .sorted(Comparator.comparingLong(DecisionResult::time))
+                .limit(limit)
+                .toList();
+        if (outcomes.isEmpty()) {
+            reads.forEach(Futures::getResult);
+        }
+        return new OutcomePage(outcomes, cursor.advance(outcomes).toString());
+    }
+
+    private static DecisionResult readOwnOutcome(
+            ClusterMetadata cluster, StreamCodec stream, boolean replayed, ByteReader answer, int partition) {
+        return readOutcome(cluster, stream, replayed, answer, partition)
+                .orElseThrow(() -> new MalformedDataException(
+                        "the outcome does not belong to stream id=%d".formatted(stream.getId())));
+    }
+
+    /** Returns nothing if the outcome belongs to another stream. */
+    private static Optional<DecisionResult> readOutcome(
+            ClusterMetadata cluster, StreamCodec stream, boolean replayed, ByteReader answer, int partition) {
+        Position position = Position.read(answer, partition);
+        long time = answer.readVarLong();
+        ByteReader body = readLengthPrefixed(answer);
+        if (body.readVarInt() != stream.getId()) {
+            return Optional.empty();
+        }
+        int decisionIndex = body.readVarInt();
+        String idempotencyKey = PackedText.read(body);
+        String key = PackedText.read(body);
+        String eventId = body.readBoolean() ? PackedText.read(body) : null;
+        Map<String, Object> parameters = stream.getParameters(decisionIndex).readValues(body, new LinkedHashMap<>());
+        boolean approved = answer.readBoolean();
+        String reason = answer.readString();
+        ByteBuffer idBytes = ByteBuffer.wrap(answer.readBytes(2 * Long.BYTES));
+        UUID decisionId = new UUID(idBytes.getLong(), idBytes.getLong());
+        Map<String, Object> values = stream.getFields().readValues(readLengthPrefixed(answer), new LinkedHashMap<>());
+        return Optional.of(new DecisionResult(
+                approved,
+                reason,
+                decisionId,
+                replayed,
+                values,
+                position,
+                time,
+                stream.getDecisionName(decisionIndex),
+                idempotencyKey,
+                key,
+                eventId,
+                parameters,
+                cluster.getClusterId()));
+    }
+
+    private static ByteReader readLengthPrefixed(ByteReader reader) {
+        int length = reader.readInt();
+        return new ByteReader(reader.getArray(), reader.skipBytes(length), length);
+    }
+
+    private static int readPartition(Call call, ByteReader answer) {
+        return Objects.checkIndex(
+                answer.readVarInt(), call.cluster().getLayout().getPartitionCount());
+    }
+}

@@ -1,0 +1,310 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.VelocityException;
+import io.netty.channel.EventLoop;
+import io.netty.util.concurrent.ScheduledFuture;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
+
+/** Routes, retries, hedges and completes requests. Confined to the I/O thread. */
+final class Dispatcher {
+    private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long HEDGE_DELAY_NANOS = 6 * MILLISECOND;
+    private static final long MIN_MARGIN_NANOS = 3 * MILLISECOND;
+    private static final long MAX_MARGIN_NANOS = 100 * MILLISECOND;
+    private static final Backoff RETRY_BACKOFF = new Backoff(2, 100);
+    private static final Backoff OVERLOAD_BACKOFF = new Backoff(20, 500);
+    private static final Backoff HEDGE_BACKOFF = new Backoff(8, 200);
+    private static final int ALL_REPLICAS_MASK = (1 << ClusterLayout.ZONE_COUNT) - 1;
+
+    private final EventLoop eventLoop;
+    private final ConnectionPool pool;
+    private final AtomicInteger inFlightCount;
+    private final Runnable flushScheduler;
+    private final RequestTable table = new RequestTable(System.nanoTime());
+    private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
+    private final AttemptBudget overloadRetryBudget = new AttemptBudget(10_000);
+    private @Nullable ScheduledFuture<?> timer;
+    private long timerNanos = Long.MAX_VALUE;
+
+    Dispatcher(EventLoop eventLoop, ClientOptions options, AtomicInteger inFlightCount, Runnable flushScheduler) {
+        this.eventLoop = eventLoop;
+        this.inFlightCount = inFlightCount;
+        this.flushScheduler = flushScheduler;
+        pool = new ConnectionPool(this, eventLoop, options);
+    }
+
+    static VelocityException createClosedError() {
+        return new VelocityException(ErrorCode.NO_QUORUM, "the client is closed");
+    }
+
+    ConnectionPool getPool() {
+        return pool;
+    }
+
+    void requestFlush() {
+        flushScheduler.run();
+    }
+
+    void addRequest(Request<?> request, long nowNanos) {
+        long timeoutNanos = Math.max(0, request.deadlineNanos - nowNanos);
+        long marginNanos = Math.min(Math.max(timeoutNanos / 10, MIN_MARGIN_NANOS), MAX_MARGIN_NANOS);
+        request.nodeDeadlineNanos = request.deadlineNanos - Math.min(marginNanos, timeoutNanos / 2);
+        overloadRetryBudget.recordRequest();
+        if (request.kind == Request.Kind.READ) {
+            hedgeBudget.recordRequest();
+        }
+        table.add(request);
+        dispatch(request, nowNanos);
+    }
+
+    void onResponse(Connection connection, ByteReader response) {
+        Request<?> request = table.find(response.readVarLong());
+        int index = request == null ? Request.NONE : request.findPendingIndex(connection);
+        if (request == null || index == Request.NONE) {
+            return;
+        }
+        // A response that fails to decode leaves its attempt pending, so closing the socket makes the outcome unknown.
+        int status = response.readByte();
+        if (status == Responses.STATUS_OK) {
+            completeRequest(request, index, response);
+            return;
+        }
+        VelocityException refusal = new VelocityException(ErrorCode.fromWireCode(status), response.readString());
+        PartitionOwner hint = new PartitionOwner(request.partition, response.readVarInt(), response.readVarLong());
+        request.pendingMask &= ~(1 << index);
+        handleRefusal(request, refusal, System.nanoTime());
+        pool.updateOwner(hint);
+        if (refusal.getCode() == ErrorCode.WRONG_SHARD) {
+            connection.reconnect("the shard does not hold the partition");
+        }
+    }
+
+    void onDisconnected(Connection connection) {
+        long nowNanos = System.nanoTime();
+        table.forEach(request -> {
+            int index = request.findPendingIndex(connection);
+            if (index != Request.NONE) {
+                request.pendingMask &= ~(1 << index);
+                request.possiblyLogged = true;
+                schedule(request, nowNanos);
+            } else if (request.kind == Request.Kind.OPERATOR && request.pendingMask == 0) {
+                schedule(request, nowNanos);
+            }
+        });
+    }
+
+    /** Sends the partition's writes to its new owner at once: the previous one may never answer. */
+    void onOwnerChanged(int partition) {
+        long nowNanos = System.nanoTime();
+        table.forEach(request -> {
+            if (request.kind == Request.Kind.WRITE && request.partition == partition) {
+                request.retryCount = 0;
+                dispatch(request, nowNanos);
+            }
+        });
+    }
+
+    /** Called when a connection becomes ready. */
+    void dispatchWaitingRequests() {
+        long nowNanos = System.nanoTime();
+        table.forEach(request -> {
+            if (request.pendingMask == 0 && !request.wasRefusedWith(ErrorCode.OVERLOADED)) {
+                dispatch(request, nowNanos);
+            }
+        });
+    }
+
+    void close() {
+        table.forEach(request -> failRequest(request, createClosedError()));
+        pool.close();
+    }
+
+    /** Makes the next attempt if one is possible, and leaves {@code request} scheduled or finished. */
+    private void dispatch(Request<?> request, long nowNanos) {
+        if (request.kind == Request.Kind.DISCOVERY && pool.getMetadata() != null) {
+            completeRequest(request, Request.NONE, new ByteReader());
+        } else if (nowNanos >= request.deadlineNanos) {
+            failRequest(request, describeTimeout(request));
+        } else if (nowNanos >= request.nodeDeadlineNanos || request.kind == Request.Kind.DISCOVERY) {
+            schedule(request, request.deadlineNanos);
+        } else if (request.kind == Request.Kind.OPERATOR) {
+            dispatchOperatorRequest(request, nowNanos);
+        } else {
+            PartitionRoute route = pool.getRoute(request.partition);
+            request.candidates = route.connections;
+            if (request.kind == Request.Kind.WRITE) {
+                dispatchToReplica(request, route.chooseWriteIndex(request), nowNanos);
+            } else if (request.pinnedNodeId != NodeAddress.NO_NODE) {
+                dispatchToReplica(request, route.findIndex(request.pinnedNodeId), nowNanos);
+            } else {
+                dispatchRead(request, route, nowNanos);
+            }
+        }
+    }
+
+    private void dispatchToReplica(Request<?> request, int index, long nowNanos) {
+        if (!request.isPendingAt(index) && request.candidates[index].isWritable()) {
+            sendAttempt(request, index, nowNanos);
+        }
+        schedule(
+                request,
+                request.isPendingAt(index)
+                        ? request.deadlineNanos
+                        : nowNanos + RETRY_BACKOFF.computeDelayNanos(request.retryCount++));
+    }
+
+    private void dispatchRead(Request<?> request, PartitionRoute route, long nowNanos) {
+        int index = route.chooseReadIndex(request.readClass, request.triedMask | request.pendingMask);
+        boolean hedging = request.pendingMask != 0;
+        if (index == Request.NONE || (hedging && !hedgeBudget.tryAcquireAttempt())) {
+            request.triedMask = request.pendingMask;
+            schedule(
+                    request,
+                    nowNanos + (hedging ? HEDGE_BACKOFF : RETRY_BACKOFF).computeDelayNanos(request.retryCount++));
+            return;
+        }
+        if (request.firstCandidateIndex == Request.NONE) {
+            int probeIndex = route.pollProbeIndex(request.readClass, nowNanos);
+            if (probeIndex != Request.NONE && probeIndex != index) {
+                sendAttempt(request, probeIndex, nowNanos);
+            }
+        }
+        sendAttempt(request, index, nowNanos);
+        schedule(
+                request,
+                request.pendingMask == ALL_REPLICAS_MASK ? request.deadlineNanos : nowNanos + HEDGE_DELAY_NANOS);
+    }
+
+    private void dispatchOperatorRequest(Request<?> request, long nowNanos) {
+        Connection connection;
+        if (request.shardIndex == Request.NONE) {
+            PartitionRoute route = pool.getRoute(request.partition);
+            connection = route.connections[route.findIndex(request.pinnedNodeId)];
+        } else {
+            List<Connection> connections = pool.getConnections(request.pinnedNodeId);
+            connection = connections.get(request.shardIndex % connections.size());
+        }
+        if (connection.hasFailed()) {
+            failRequest(
+                    request,
+                    new VelocityException(
+                            ErrorCode.NO_QUORUM,
+                            "node %d is unreachable at %s"
+                                    .formatted(request.pinnedNodeId, connection.describeState())));
+        } else {
+            request.candidates = new Connection[] {connection};
+            dispatchToReplica(request, 0, nowNanos);
+        }
+    }
+
+    private void sendAttempt(Request<?> request, int index, long nowNanos) {
+        request.pendingMask |= 1 << index;
+        request.triedMask |= 1 << index;
+        if (request.firstCandidateIndex == Request.NONE) {
+            request.firstCandidateIndex = index;
+        }
+        long timeoutMillis = (request.nodeDeadlineNanos - nowNanos + MILLISECOND - 1) / MILLISECOND;
+        request.candidates[index].writeRequest(
+                request.type, request.id, request.partition, timeoutMillis, request.body);
+    }
+
+    private void handleRefusal(Request<?> request, VelocityException refusal, long nowNanos) {
+        request.lastRefusal = refusal;
+        request.possiblyLogged |= refusal.isOutcomeUnknown();
+        boolean overloaded = refusal.getCode() == ErrorCode.OVERLOADED;
+        boolean expired = nowNanos >= request.nodeDeadlineNanos;
+        boolean resolved = request.pendingMask == 0 && !request.isOutcomeUnknown();
+        if (!refusal.isRetryable()
+                || request.kind == Request.Kind.OPERATOR
+                || (expired && request.pendingMask == 0)
+                || (overloaded && resolved && !overloadRetryBudget.tryAcquireAttempt())) {
+            failRequest(request, refusal);
+        } else if (overloaded) {
+            schedule(request, nowNanos + OVERLOAD_BACKOFF.computeDelayNanos(request.retryCount++));
+        } else if (canTryAnotherReplica(request)) {
+            dispatch(request, nowNanos);
+        } else {
+            schedule(request, nowNanos + RETRY_BACKOFF.computeDelayNanos(request.retryCount++));
+        }
+    }
+
+    private boolean canTryAnotherReplica(Request<?> request) {
+        return request.kind == Request.Kind.READ && request.pinnedNodeId == NodeAddress.NO_NODE;
+    }
+
+    private <T> void completeRequest(Request<T> request, int index, ByteReader answer) {
+        int nodeId = index == Request.NONE ? NodeAddress.NO_NODE : request.candidates[index].getNodeId();
+        T result = request.decoder.decodeAnswer(answer, request.partition, nodeId);
+        if (canTryAnotherReplica(request)) {
+            pool.getRoute(request.partition).recordReadAnswer(request.readClass, request.firstCandidateIndex, index);
+        }
+        table.remove(request);
+        inFlightCount.decrementAndGet();
+        request.complete(result);
+    }
+
+    private void failRequest(Request<?> request, VelocityException cause) {
+        table.remove(request);
+        inFlightCount.decrementAndGet();
+        request.completeExceptionally(request.getFinalError(cause));
+    }
+
+    private VelocityException describeTimeout(Request<?> request) {
+        if (request.lastRefusal != null) {
+            return request.lastRefusal;
+        }
+        boolean discovery = request.kind == Request.Kind.DISCOVERY;
+        StringBuilder message = new StringBuilder("no answer before the timeout from ");
+        message.append(
+                discovery
+                        ? "any server"
+                        : request.kind == Request.Kind.OPERATOR
+                                ? "node " + request.pinnedNodeId
+                                : "partition " + request.partition);
+        for (Connection connection :
+                discovery ? pool.getConnections(NodeAddress.NO_NODE) : Arrays.asList(request.candidates)) {
+            if (!connection.isReady()) {
+                message.append("; ").append(connection.describeState());
+            }
+        }
+        return new VelocityException(ErrorCode.NO_QUORUM, message.toString());
+    }
+
+    private void schedule(Request<?> request, long wakeNanos) {
+        startTimer(table.schedule(request, Math.min(wakeNanos, request.deadlineNanos)));
+    }
+
+    private void startTimer(long wakeNanos) {
+        if (wakeNanos < timerNanos) {
+            if (timer != null) {
+                timer.cancel(false);
+            }
+            timerNanos = wakeNanos;
+            timer = eventLoop.schedule(this::expireRequests, wakeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void expireRequests() {
+        long nowNanos = System.nanoTime();
+        timer = null;
+        timerNanos = Long.MIN_VALUE;
+        try {
+            table.expire(nowNanos, request -> dispatch(request, nowNanos));
+        } finally {
+            timerNanos = Long.MAX_VALUE;
+            if (!table.isEmpty()) {
+                startTimer(table.findNextWakeNanos());
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Appends, and reads of aggregates and stored events. */
+final class EventCalls {
+    private static final int APPEND_FLAG_TIME = 1;
+    private static final int READ_FLAG_SOURCES = 1;
+    private static final int TYPICAL_APPEND_BYTES = 80;
+
+    private EventCalls() {}
+
+    static CompletableFuture<AppendResult> append(Call call, String streamName, Event event, List<String> include) {
+        ClusterMetadata cluster = call.cluster();
+        StreamCodec stream = cluster.getStream(streamName);
+        for (int index = 0; index < include.size(); index++) {
+            stream.getKeyIndex(include.get(index));
+        }
+        @Nullable FieldValue[] values = stream.getFields().resolveValues(event.getFields());
+        ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
+        body.writeVarLong(stream.getId()).writeByte(event.hasTime() ? APPEND_FLAG_TIME : 0);
+        FieldCodec.writeKey(body, "id", event.getId());
+        int keyPartition = cluster.writePartitionKey(
+                body, stream.getKeyLabel(0), stream.getFields().getPrimaryKey(values));
+        if (event.hasTime()) {
+            if (event.getTimeMillis() < 0) {
+                throw new VelocityException(
+                        ErrorCode.INVALID_INPUT, "time=%d is below the minimum of 0".formatted(event.getTimeMillis()));
+            }
+            body.writeVarLong(event.getTimeMillis());
+        }
+        stream.getFields().writeValues(body, values);
+        requireSize(body, "event");
+        CompletableFuture<AppendResult> appended =
+                call.submitWrite(FrameType.APPEND, keyPartition, body, (answer, partition, nodeId) -> {
+                    Position position = Position.read(answer, partition);
+                    long asOf = answer.readVarLong();
+                    Position originalPosition = answer.readBoolean() ? Position.read(answer, partition) : null;
+                    Aggregates aggregates = Aggregates.read(answer, stream.getAggregateNames(0));
+                    cluster.recordWrite(position);
+                    return new AppendResult(
+                            aggregates, asOf, position, originalPosition, Map.of(), List.of(), cluster.getClusterId());
+                });
+        return include.isEmpty()
+                ? appended
+                : appended.thenCompose(result -> readIncluded(call, stream, event, include, result));
+    }
+
+    static CompletableFuture<ReadResult> readAggregates(
+            Call call, StreamCodec stream, String keyName, String keyValue, ReadOptions options) {
+        int keyIndex = stream.getKeyIndex(keyName);
+        ByteWriter query = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(keyIndex);
+        query.writeByte(options.listSources() ? READ_FLAG_SOURCES : 0);
+        int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(keyIndex), keyValue);
+        return call.submitRead(
+                FrameType.READ_AGGREGATES, keyPartition, keyIndex > 0, query, options, (answer, partition, nodeId) -> {
+                    ReadHeader header = ReadHeader.read(answer, partition);
+                    Aggregates aggregates = Aggregates.read(answer, stream.getAggregateNames(keyIndex));
+                    return new ReadResult(
+                            aggregates,
+                            readSources(answer),
+                            header.asOf(),
+                            header.position(),
+                            header.stale(),
+                            header.stalenessMillis(),
+                            nodeId,
+                            call.cluster().getClusterId());
+                });
+    }
+
+    static CompletableFuture<EventResult> readEvent(
+            Call call, String streamName, String key, String id, ReadOptions options) {
+        StreamCodec stream = call.cluster().getStream(streamName);
+        ByteWriter query = new ByteWriter().writeVarLong(stream.getId());
+        FieldCodec.writeKey(query, "id", id);
+        int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(0), key);
+        return call.submitRead(
+                FrameType.READ_EVENT, keyPartition, false, query, options, (answer, partition, nodeId) -> {
+                    ReadHeader header = ReadHeader.read(answer, partition);
+                    StoredEvent event = null;
+                    if (answer.readBoolean()) {
+                        long time = answer.readVarLong();
+                        Position appendPosition = Position.read(answer, partition);
+                        Map<String, Object> fields = new LinkedHashMap<>();
+                        fields.put(stream.getKeyFieldName(0), key);
+                        event = new StoredEvent(time, stream.getFields().readValues(answer, fields), appendPosition);
+                    }
+                    return new EventResult(
+                            event,
+                            header.asOf(),
+                            header.position(),
+                            header.stale(),
+                            header.stalenessMillis(),
+                            nodeId,
+                            call.cluster().getClusterId());
+                });
+    }
+
+    static void requireSize(ByteWriter body, String description) {
+        if (body.getSize() > Limits.MAX_EVENT_BYTES) {
+            throw new VelocityException(
+                    ErrorCode.TOO_LARGE,
+                    "the %s has %d bytes, above the limit of %d"
+                            .formatted(description, body.getSize(), Limits.MAX_EVENT_BYTES));
+        }
+    }
+
+    /** The event is durable by now, so a read that fails only makes its key missing. */
+    private static CompletableFuture<AppendResult> readIncluded(
+            Call call, StreamCodec stream, Event event, List<String> keyNames, AppendResult result) {
+        ReadOptions options = ReadOptions.DEFAULTS
+                .withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS)
+                .withMinPosition(result.getToken());
+        Map<String, CompletableFuture<ReadResult>> reads = new LinkedHashMap<>();
+        for (String keyName : keyNames) {
+            FieldValue keyValue =
+                    FieldValue.find(event.getFields(), stream.getKeyFieldName(stream.getKeyIndex(keyName)));
+            if (keyValue != null && !reads.containsKey(keyName)) {
+                reads.put(keyName, readAggregates(call, stream, keyName, keyValue.text(), options));
+            }
+        }
+        return Futures.whenAllDone(reads.values(), () -> {
+            Map<String, ReadResult> included = new LinkedHashMap<>();
+            reads.forEach((keyName, read) -> {
+                if (!read.isCompletedExceptionally()) {
+                    included.put(keyName, read.join());
+                }
+            });
+            List<String> missing = keyNames.stream()
+                    .distinct()
+                    .filter(keyName -> !included.containsKey(keyName))
+                    .toList();
+            return new AppendResult(
+                    result.aggregates(),
+                    result.asOf(),
+                    result.position(),
+                    result.originalPosition(),
+                    Collections.unmodifiableMap(included),
+                    missing,
+                    result.clusterId());
+        });
+    }
+
+    private static Map<Integer, Long> readSources(ByteReader answer) {
+        int count = answer.readCount();
+        if (count == 0) {
+            return Map.of();
+        }
+        Map<Integer, Long> sources = new TreeMap<>();
+        for (int index = 0; index < count; index++) {
+            sources.put(answer.readVarInt(), answer.readVarLong());
+        }
+        return Collections.unmodifiableMap(sources);
+    }
+}

@@ -1,0 +1,149 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Validates, encodes and decodes the fields of a stream or the parameters of a decision. Immutable. */
+final class FieldCodec {
+    private final String description;
+    private final SchemaDescriptor.Field[] fields;
+    private final String[] labels;
+    private final boolean[] isKey;
+    private final int primaryKeyId;
+    private final Map<String, Integer> idsByName = new LinkedHashMap<>();
+
+    /**
+     * Creates a codec.
+     *
+     * @param description "field" or "parameter", for error messages
+     * @param keys the first is the primary key, which is not part of the {@code fields} encoding
+     */
+    FieldCodec(String description, List<SchemaDescriptor.Field> fields, List<SchemaDescriptor.Key> keys) {
+        this.description = description;
+        this.fields = fields.toArray(SchemaDescriptor.Field[]::new);
+        labels = new String[fields.size()];
+        isKey = new boolean[fields.size()];
+        primaryKeyId = keys.isEmpty() ? -1 : keys.get(0).fieldId();
+        for (int id = 0; id < labels.length; id++) {
+            labels[id] = "%s '%s'".formatted(description, fields.get(id).name());
+            idsByName.put(fields.get(id).name(), id);
+        }
+        for (SchemaDescriptor.Key key : keys) {
+            isKey[key.fieldId()] = true;
+        }
+    }
+
+    /** Writes a key, an event id or an idempotency key. {@code label} names it in error messages. */
+    static void writeKey(ByteWriter writer, String label, String value) {
+        int byteCount = writeText(writer, label, value);
+        if (byteCount == 0 || byteCount > Limits.MAX_KEY_BYTES) {
+            throw createInputError(
+                    "%s has %d bytes, outside the limit of 1 to %d".formatted(label, byteCount, Limits.MAX_KEY_BYTES));
+        }
+    }
+
+    String getLabel(int id) {
+        return labels[id];
+    }
+
+    /** Checks the names, types and presence of {@code values}, and returns them by field id. */
+    @Nullable
+    FieldValue[] resolveValues(@Nullable FieldValue values) {
+        @Nullable FieldValue[] valuesById = new FieldValue[fields.length];
+        for (FieldValue value = values; value != null; value = value.previous()) {
+            Integer id = idsByName.get(value.name());
+            if (id == null) {
+                throw createInputError(
+                        "unknown %s '%s'; expected one of %s".formatted(description, value.name(), idsByName.keySet()));
+            }
+            if (valuesById[id] == null) {
+                requireAssignable(id, value);
+                valuesById[id] = value;
+            }
+        }
+        for (int id = 0; id < fields.length; id++) {
+            if (valuesById[id] == null && (id == primaryKeyId || (fields[id].required() && !fields[id].mutable()))) {
+                throw createInputError(labels[id] + " is required");
+            }
+        }
+        return valuesById;
+    }
+
+    String getPrimaryKey(@Nullable FieldValue[] valuesById) {
+        return Objects.requireNonNull(valuesById[primaryKeyId]).text();
+    }
+
+    void writeValues(ByteWriter writer, @Nullable FieldValue[] valuesById) {
+        for (int id = 0; id < valuesById.length; id++) {
+            FieldValue value = valuesById[id];
+            if (value == null || id == primaryKeyId) {
+                continue;
+            }
+            if (value.type() != SchemaDescriptor.FieldType.STRING) {
+                writer.writeVarLong(2L * id).writeSignedVarLong(value.number());
+            } else if (isKey[id]) {
+                writeKey(writer.writeVarLong(2L * id + 1), labels[id], value.text());
+            } else {
+                writeText(writer.writeVarLong(2L * id + 1), labels[id], value.text());
+            }
+        }
+    }
+
+    /** Adds the rest of {@code reader} to {@code values}, and returns an unmodifiable view of them. */
+    Map<String, Object> readValues(ByteReader reader, Map<String, Object> values) {
+        while (reader.hasRemaining()) {
+            int tag = reader.readVarInt();
+            if (tag / 2 >= fields.length) {
+                throw new MalformedDataException("unknown %s id=%d".formatted(description, tag / 2));
+            }
+            SchemaDescriptor.Field field = fields[tag / 2];
+            if (tag % 2 == 1) {
+                values.put(field.name(), PackedText.read(reader));
+            } else if (field.type() == SchemaDescriptor.FieldType.BOOL) {
+                values.put(field.name(), reader.readSignedVarLong() != 0);
+            } else {
+                values.put(field.name(), reader.readSignedVarLong());
+            }
+        }
+        return Collections.unmodifiableMap(values);
+    }
+
+    private void requireAssignable(int id, FieldValue value) {
+        SchemaDescriptor.FieldType type = fields[id].type();
+        if (fields[id].mutable()) {
+            throw createInputError(labels[id] + " is mutable: only a decision can set it");
+        }
+        if (value.type() != (type == SchemaDescriptor.FieldType.TIMESTAMP ? SchemaDescriptor.FieldType.INT : type)) {
+            throw createInputError("%s must have type %s, not %s"
+                    .formatted(
+                            labels[id],
+                            type.name().toLowerCase(Locale.ROOT),
+                            value.type().name().toLowerCase(Locale.ROOT)));
+        }
+    }
+
+    private static int writeText(ByteWriter writer, String label, String value) {
+        try {
+            return PackedText.write(writer, value);
+        } catch (VelocityException exception) {
+            throw createInputError(label + " is invalid: " + exception.getMessage());
+        }
+    }
+
+    private static VelocityException createInputError(String message) {
+        return new VelocityException(ErrorCode.INVALID_INPUT, message);
+    }
+}

@@ -1,0 +1,66 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** Status, checkpoints and the acceptance of data loss. */
+final class OperatorCalls {
+    private OperatorCalls() {}
+
+    static CompletableFuture<ClusterStatus> getStatus(Call call) {
+        Map<NodeAddress, CompletableFuture<List<ShardStatus>>> answers = new LinkedHashMap<>();
+        call.cluster().getLayout().getNodes().forEach(node -> answers.put(node, getShardStatuses(call, node.id())));
+        return Futures.whenAllDone(answers.values(), () -> {
+            StatusMerger merger = new StatusMerger(call.cluster());
+            answers.forEach((node, answer) -> {
+                try {
+                    merger.addNode(node, Futures.getResult(answer));
+                } catch (VelocityException exception) {
+                    merger.addUnreachableNode(node, String.valueOf(exception.getMessage()));
+                }
+            });
+            return merger.createStatus();
+        });
+    }
+
+    /** Sends a request of {@code type} to every replica on the nodes {@code nodeIds}, and waits for all of them. */
+    static CompletableFuture<Void> sendToReplicas(Call call, FrameType type, List<Integer> nodeIds) {
+        List<CompletableFuture<Boolean>> answers = new ArrayList<>();
+        for (int nodeId : nodeIds) {
+            if (call.cluster().getLayout().getNodes().stream().noneMatch(node -> node.id() == nodeId)) {
+                throw new VelocityException(
+                        ErrorCode.INVALID_INPUT, "node id=%d is not in the cluster".formatted(nodeId));
+            }
+            for (int partition : call.cluster().getLayout().getPartitions(nodeId, 0, 1)) {
+                answers.add(call.submitOperatorRequest(
+                        type, nodeId, partition, Request.NONE, (answer, answerPartition, answerNodeId) -> true));
+            }
+        }
+        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+    }
+
+    /** Asks shard 0 first, because the node's shard count is certain only once it has answered. */
+    private static CompletableFuture<List<ShardStatus>> getShardStatuses(Call call, int nodeId) {
+        IntFunction<CompletableFuture<ShardStatus>> requestStatus = shardIndex -> call.submitOperatorRequest(
+                FrameType.STATUS, nodeId, 0, shardIndex, (answer, partition, answerNodeId) -> ShardStatus.read(answer));
+        CompletableFuture<ShardStatus> firstAnswer = requestStatus.apply(0);
+        return firstAnswer.thenCompose(firstStatus -> {
+            List<CompletableFuture<ShardStatus>> answers = IntStream.range(
+                            0, call.submitter().getShardCount(nodeId))
+                    .mapToObj(shardIndex -> shardIndex == 0 ? firstAnswer : requestStatus.apply(shardIndex))
+                    .toList();
+            return Futures.whenAllDone(
+                    answers, () -> answers.stream().map(Futures::getResult).toList());
+        });
+    }
+}

@@ -1,0 +1,104 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Chooses among the replicas of one partition, identified by their index. Confined to the I/O thread. */
+final class PartitionRoute {
+    private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int READ_CLASS_COUNT = 8;
+    private static final int REPLICA_COUNT = ClusterLayout.ZONE_COUNT;
+    private static final long NOT_LAGGING = Long.MIN_VALUE;
+    private static final int MAX_RETRIES_AT_FORMER_OWNER = 3;
+
+    /** In the order of {@link ClusterLayout#getReplicas}. The pool updates the elements. */
+    final Connection[] connections = new Connection[REPLICA_COUNT];
+
+    private final int localIndex;
+
+    /** By read class and replica: when to probe a lagging replica next. */
+    private final long[] probeNanos = new long[READ_CLASS_COUNT * REPLICA_COUNT];
+
+    private int ownerIndex = Request.NONE;
+    private long ownerEpoch = -1;
+
+    PartitionRoute(int localIndex) {
+        this.localIndex = localIndex;
+        Arrays.fill(probeNanos, NOT_LAGGING);
+    }
+
+    /** Groups reads by what they wait for: a replica that is too slow for one class can still serve another. */
+    static int getReadClass(boolean boundedStale, boolean hasMinPosition, boolean secondaryKey) {
+        return (boundedStale ? 1 : 0) | (hasMinPosition ? 2 : 0) | (secondaryKey ? 4 : 0);
+    }
+
+    int findIndex(int nodeId) {
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            if (connections[index].getNodeId() == nodeId) {
+                return index;
+            }
+        }
+        return Request.NONE;
+    }
+
+    /** Records a claim of ownership, and returns whether it is newer than the previous one. */
+    boolean updateOwner(int nodeId, long epoch) {
+        int index = findIndex(nodeId);
+        if (index == Request.NONE || epoch <= ownerEpoch) {
+            return false;
+        }
+        ownerIndex = index;
+        ownerEpoch = epoch;
+        return true;
+    }
+
+    /** Returns the owner; or each replica in turn if it is unknown or keeps denying its ownership. */
+    int chooseWriteIndex(Request<?> request) {
+        boolean denied =
+                request.retryCount > MAX_RETRIES_AT_FORMER_OWNER && request.wasRefusedWith(ErrorCode.NOT_OWNER);
+        return ownerIndex == Request.NONE || denied
+                ? (request.partition + request.retryCount) % REPLICA_COUNT
+                : ownerIndex;
+    }
+
+    /** Returns the best writable replica outside {@code excludedMask}, or {@link Request#NONE}. */
+    int chooseReadIndex(int readClass, int excludedMask) {
+        int bestIndex = Request.NONE;
+        int bestRank = Integer.MAX_VALUE;
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            int rank = (isLagging(readClass, index) ? 3 : 0) + (index == localIndex ? 0 : index == ownerIndex ? 1 : 2);
+            if (rank < bestRank && (excludedMask & 1 << index) == 0 && connections[index].isWritable()) {
+                bestIndex = index;
+                bestRank = rank;
+            }
+        }
+        return bestIndex;
+    }
+
+    /** Returns a lagging replica that should get a copy of a new read now, or {@link Request#NONE}. */
+    int pollProbeIndex(int readClass, long nowNanos) {
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            if (isLagging(readClass, index)
+                    && probeNanos[readClass * REPLICA_COUNT + index] <= nowNanos
+                    && connections[index].isWritable()) {
+                probeNanos[readClass * REPLICA_COUNT + index] = nowNanos + LAG_PROBE_INTERVAL_NANOS;
+                return index;
+            }
+        }
+        return Request.NONE;
+    }
+
+    /** A replica lags from when another one overtakes it until it is the first to answer a read. */
+    void recordReadAnswer(int readClass, int firstIndex, int answeringIndex) {
+        probeNanos[readClass * REPLICA_COUNT + answeringIndex] = NOT_LAGGING;
+        if (firstIndex != answeringIndex && !isLagging(readClass, firstIndex)) {
+            probeNanos[readClass * REPLICA_COUNT + firstIndex] = System.nanoTime() + LAG_PROBE_INTERVAL_NANOS;
+        }
+    }
+
+    private boolean isLagging(int readClass, int index) {
+        return probeNanos[readClass * REPLICA_COUNT + index] != NOT_LAGGING;
+    }
+}

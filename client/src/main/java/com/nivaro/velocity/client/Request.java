@@ -1,0 +1,131 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request frame and the future of its answer. The caller's thread sets it up; after {@link Submitter#submit}, the
+ * fields belong to the I/O thread.
+ *
+ * <p>A request has at most one unanswered attempt per candidate connection, so all attempts share one request id.
+ */
+final class Request<T> extends CompletableFuture<T> {
+    static final int NONE = -1;
+
+    private static final Connection[] NO_CANDIDATES = {};
+
+    /** How a request is routed and retried. */
+    enum Kind {
+        /** Goes to the owner. */
+        WRITE,
+        /** Goes to any replica, or to {@code pinnedNodeId}. */
+        READ,
+        /** Goes to {@code pinnedNodeId} once, and fails if that node is unreachable. */
+        OPERATOR,
+        /** Is never sent; completes when the first node has described the cluster. */
+        DISCOVERY
+    }
+
+    /** Decodes the body of a successful response. */
+    interface Decoder<T> {
+        T decodeAnswer(ByteReader answer, int partition, int nodeId);
+    }
+
+    final Kind kind;
+    final FrameType type;
+    final int partition;
+    final ByteWriter body;
+    final long deadlineNanos;
+    final Decoder<T> decoder;
+    int pinnedNodeId = NodeAddress.NO_NODE;
+
+    /** The shard of an operator request that has no partition. */
+    int shardIndex = NONE;
+
+    /** See {@link PartitionRoute#getReadClass}. */
+    int readClass;
+
+    long id;
+
+    /** When nodes should give up: early enough for their refusal to arrive before {@code deadlineNanos}. */
+    long nodeDeadlineNanos;
+
+    Connection[] candidates = NO_CANDIDATES;
+
+    /** Bit i is set while {@code candidates[i]} has an unanswered attempt. */
+    int pendingMask;
+
+    /** Bit i is set if {@code candidates[i]} has had an attempt since the last back-off. */
+    int triedMask;
+
+    int firstCandidateIndex = NONE;
+    int retryCount;
+
+    /** Whether an attempt that is no longer pending may have been logged. */
+    boolean possiblyLogged;
+
+    @Nullable
+    VelocityException lastRefusal;
+
+    // The intrusive list of RequestTable.
+    int bucketIndex = NONE;
+    long wakeNanos;
+
+    @Nullable
+    Request<?> previousInBucket;
+
+    @Nullable
+    Request<?> nextInBucket;
+
+    Request(Kind kind, FrameType type, int partition, ByteWriter body, long deadlineNanos, Decoder<T> decoder) {
+        this.kind = kind;
+        this.type = type;
+        this.partition = partition;
+        this.body = body;
+        this.deadlineNanos = deadlineNanos;
+        this.decoder = decoder;
+    }
+
+    /** Returns the index of {@code connection} in {@code candidates} if it has a pending attempt, or {@link #NONE}. */
+    int findPendingIndex(Connection connection) {
+        for (int index = 0; index < candidates.length; index++) {
+            if (candidates[index] == connection && isPendingAt(index)) {
+                return index;
+            }
+        }
+        return NONE;
+    }
+
+    boolean isPendingAt(int candidateIndex) {
+        return (pendingMask & 1 << candidateIndex) != 0;
+    }
+
+    boolean wasRefusedWith(ErrorCode code) {
+        return lastRefusal != null && lastRefusal.getCode() == code;
+    }
+
+    /** A binding alone decides nothing, so only an append or a decision can have an unknown outcome. */
+    boolean isOutcomeUnknown() {
+        return (type == FrameType.APPEND || type == FrameType.DECIDE) && (possiblyLogged || pendingMask != 0);
+    }
+
+    /** Returns the error to report when {@code cause} ends this request. */
+    VelocityException getFinalError(VelocityException cause) {
+        if (isOutcomeUnknown() && cause.getCode() != ErrorCode.IDENTITY_CONFLICT) {
+            return new VelocityException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    "the write may have taken effect; retry it with the same identity: " + cause.getMessage());
+        }
+        return switch (cause.getCode()) {
+            case NOT_OWNER, WRONG_SHARD, OUTCOME_UNKNOWN ->
+                new VelocityException(ErrorCode.NO_QUORUM, String.valueOf(cause.getMessage()));
+            default -> cause;
+        };
+    }
+}

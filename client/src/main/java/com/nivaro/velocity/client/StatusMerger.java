@@ -1,0 +1,96 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ShardStatus;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+
+/** Merges the answers of all shards into a {@link ClusterStatus}. */
+final class StatusMerger {
+    private static final String OWNER_ROLE = "owner";
+
+    private final ClusterMetadata cluster;
+    private final List<ClusterStatus.Node> nodes = new ArrayList<>();
+    private final Map<Integer, List<ClusterStatus.Replica>> replicasByPartition = new HashMap<>();
+    private final List<String> problems = new ArrayList<>();
+
+    StatusMerger(ClusterMetadata cluster) {
+        this.cluster = cluster;
+    }
+
+    void addNode(NodeAddress node, List<ShardStatus> shards) {
+        Map<String, Long> counters = new TreeMap<>();
+        Map<String, Set<Integer>> partitionsByProblem = new TreeMap<>();
+        for (ShardStatus shard : shards) {
+            shard.counters().forEach((name, value) -> counters.merge(name, value, Long::sum));
+            for (ShardStatus.Replica replica : shard.replicas()) {
+                replicasByPartition
+                        .computeIfAbsent(replica.partition(), partition -> new ArrayList<>())
+                        .add(new ClusterStatus.Replica(
+                                node.id(),
+                                replica.role(),
+                                replica.epoch(),
+                                replica.offset(),
+                                replica.stalenessMillis(),
+                                replica.problem()));
+                if (!replica.problem().isEmpty()) {
+                    partitionsByProblem
+                            .computeIfAbsent(replica.problem(), problem -> new TreeSet<>())
+                            .add(replica.partition());
+                }
+            }
+        }
+        partitionsByProblem.forEach((problem, partitions) ->
+                problems.add("node %d, partitions %s: %s".formatted(node.id(), partitions, problem)));
+        nodes.add(describeNode(node, true, Collections.unmodifiableMap(counters)));
+    }
+
+    void addUnreachableNode(NodeAddress node, String problem) {
+        nodes.add(describeNode(node, false, Map.of()));
+        problems.add(problem);
+    }
+
+    ClusterStatus createStatus() {
+        List<ClusterStatus.Partition> partitions = IntStream.range(
+                        0, cluster.getLayout().getPartitionCount())
+                .mapToObj(this::describePartition)
+                .toList();
+        List<Integer> unowned = partitions.stream()
+                .filter(partition -> partition.ownerNodeId() == NodeAddress.NO_NODE)
+                .map(ClusterStatus.Partition::partition)
+                .toList();
+        if (!unowned.isEmpty()) {
+            problems.add("partitions %s have no reachable owner".formatted(unowned));
+        }
+        return new ClusterStatus(
+                cluster.getClusterId(),
+                cluster.getSchema().version(),
+                List.copyOf(nodes),
+                partitions,
+                List.copyOf(problems));
+    }
+
+    /** A replica that calls itself the owner in an earlier epoch than another's has been deposed. */
+    private ClusterStatus.Partition describePartition(int partition) {
+        List<ClusterStatus.Replica> replicas = List.copyOf(replicasByPartition.getOrDefault(partition, List.of()));
+        long epoch =
+                replicas.stream().mapToLong(ClusterStatus.Replica::epoch).max().orElse(0);
+        int ownerNodeId = replicas.stream()
+                .filter(replica -> replica.epoch() == epoch && replica.role().equals(OWNER_ROLE))
+                .mapToInt(ClusterStatus.Replica::nodeId)
+                .findFirst()
+                .orElse(NodeAddress.NO_NODE);
+        return new ClusterStatus.Partition(partition, ownerNodeId, epoch, replicas);
+    }
+
+    private static ClusterStatus.Node describeNode(NodeAddress node, boolean reachable, Map<String, Long> counters) {
+        return new ClusterStatus.Node(node.id(), node.zone(), node.host() + ":" + node.port(), reachable, counters);
+    }
+}

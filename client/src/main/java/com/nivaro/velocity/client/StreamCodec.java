@@ -1,0 +1,78 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.List;
+
+/** Resolves the names of one stream to their ids on the wire. Immutable. */
+final class StreamCodec {
+    private final int id;
+    private final SchemaDescriptor.Stream descriptor;
+    private final FieldCodec fields;
+    private final List<String> keyNames;
+    private final List<String> decisionNames;
+    private final List<FieldCodec> parametersByDecision;
+
+    StreamCodec(int id, SchemaDescriptor.Stream descriptor) {
+        this.id = id;
+        this.descriptor = descriptor;
+        fields = new FieldCodec("field", descriptor.fields(), descriptor.keys());
+        keyNames = descriptor.keys().stream().map(SchemaDescriptor.Key::name).toList();
+        decisionNames = descriptor.decisions().stream()
+                .map(SchemaDescriptor.Decision::name)
+                .toList();
+        parametersByDecision = descriptor.decisions().stream()
+                .map(decision -> new FieldCodec("parameter", decision.parameters(), List.of()))
+                .toList();
+    }
+
+    int getId() {
+        return id;
+    }
+
+    FieldCodec getFields() {
+        return fields;
+    }
+
+    int getKeyIndex(String keyName) {
+        return getIndex(keyNames, keyName, ErrorCode.UNKNOWN_KEY_NAME, "key name");
+    }
+
+    List<String> getAggregateNames(int keyIndex) {
+        return descriptor.keys().get(keyIndex).aggregateNames();
+    }
+
+    String getKeyFieldName(int keyIndex) {
+        return descriptor
+                .fields()
+                .get(descriptor.keys().get(keyIndex).fieldId())
+                .name();
+    }
+
+    /** Names the key's field in error messages. */
+    String getKeyLabel(int keyIndex) {
+        return fields.getLabel(descriptor.keys().get(keyIndex).fieldId());
+    }
+
+    int getDecisionIndex(String decisionName) {
+        return getIndex(decisionNames, decisionName, ErrorCode.UNKNOWN_DECISION, "decision");
+    }
+
+    String getDecisionName(int decisionIndex) {
+        return decisionNames.get(decisionIndex);
+    }
+
+    FieldCodec getParameters(int decisionIndex) {
+        return parametersByDecision.get(decisionIndex);
+    }
+
+    private int getIndex(List<String> names, String name, ErrorCode code, String description) {
+        int index = names.indexOf(name);
+        if (index < 0) {
+            throw new VelocityException(
+                    code, "unknown %s '%s'; stream '%s' has %s".formatted(description, name, descriptor.name(), names));
+        }
+        return index;
+    }
+}

@@ -1,0 +1,241 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread-safe client of one cluster; see {@code docs/java-client.md}.
+ *
+ * <p>Each call is retried until its timeout, and fails with {@link VelocityException}: blocking methods throw it, and
+ * asynchronous ones complete their future with it. Futures complete on the client's I/O thread, so callbacks must not
+ * block.
+ */
+public final class VelocityClient implements AutoCloseable {
+    public static final int DEFAULT_OUTCOME_PAGE_SIZE = 1_000;
+    public static final int MAX_OUTCOME_PAGE_SIZE = 10_000;
+
+    private static final Duration MAX_TIMEOUT = Duration.ofMillis(Limits.MAX_TIMEOUT_MILLIS);
+
+    private final Submitter submitter;
+    private final long defaultTimeoutNanos;
+
+    VelocityClient(ClientOptions options) {
+        defaultTimeoutNanos = toTimeoutNanos(options.timeout());
+        submitter = new Submitter(options);
+    }
+
+    public static VelocityClientBuilder builder() {
+        return new VelocityClientBuilder();
+    }
+
+    public CompletableFuture<AppendResult> appendAsync(String stream, Event event) {
+        return appendAsync(stream, event, AppendOptions.DEFAULTS);
+    }
+
+    /** Appends {@code event} at most once, and returns its primary key's aggregates once it is durable in two zones. */
+    public CompletableFuture<AppendResult> appendAsync(String stream, Event event, AppendOptions options) {
+        return startCall(options.timeout(), call -> EventCalls.append(call, stream, event, options.include()));
+    }
+
+    public AppendResult append(String stream, Event event) {
+        return append(stream, event, AppendOptions.DEFAULTS);
+    }
+
+    public AppendResult append(String stream, Event event, AppendOptions options) {
+        return waitFor(() -> appendAsync(stream, event, options));
+    }
+
+    public CompletableFuture<ReadResult> readAsync(String stream, String keyName, String keyValue) {
+        return readAsync(stream, keyName, keyValue, ReadOptions.DEFAULTS);
+    }
+
+    /** Reads the aggregates of a primary or secondary key. A key without events has zero counts and sums. */
+    public CompletableFuture<ReadResult> readAsync(
+            String stream, String keyName, String keyValue, ReadOptions options) {
+        return startCall(
+                options.timeout(),
+                call -> EventCalls.readAggregates(call, call.cluster().getStream(stream), keyName, keyValue, options));
+    }
+
+    public ReadResult read(String stream, String keyName, String keyValue) {
+        return read(stream, keyName, keyValue, ReadOptions.DEFAULTS);
+    }
+
+    public ReadResult read(String stream, String keyName, String keyValue, ReadOptions options) {
+        return waitFor(() -> readAsync(stream, keyName, keyValue, options));
+    }
+
+    /** Reads the event {@code id} of the primary key value {@code key}. */
+    public CompletableFuture<EventResult> readEventAsync(String stream, String key, String id, ReadOptions options) {
+        return startCall(options.timeout(), call -> EventCalls.readEvent(call, stream, key, id, options));
+    }
+
+    public EventResult readEvent(String stream, String key, String id, ReadOptions options) {
+        return waitFor(() -> readEventAsync(stream, key, id, options));
+    }
+
+    /** Executes a decision, or replays the stored outcome of its idempotency key. */
+    public CompletableFuture<DecisionResult> decideAsync(String stream, DecisionRequest request) {
+        return startCall(request.getTimeout(), call -> DecisionCalls.decide(call, stream, request));
+    }
+
+    public DecisionResult decide(String stream, DecisionRequest request) {
+        return waitFor(() -> decideAsync(stream, request));
+    }
+
+    public CompletableFuture<Optional<DecisionResult>> findOutcomeAsync(
+            String stream, String decision, String idempotencyKey) {
+        return findOutcomeAsync(stream, decision, idempotencyKey, ReadOptions.DEFAULTS);
+    }
+
+    /** Returns a stored outcome without executing anything. The answer is never stale, whatever {@code options} allow. */
+    public CompletableFuture<Optional<DecisionResult>> findOutcomeAsync(
+            String stream, String decision, String idempotencyKey, ReadOptions options) {
+        return startCall(
+                options.timeout(), call -> DecisionCalls.findOutcome(call, stream, decision, idempotencyKey, options));
+    }
+
+    public Optional<DecisionResult> findOutcome(String stream, String decision, String idempotencyKey) {
+        return findOutcome(stream, decision, idempotencyKey, ReadOptions.DEFAULTS);
+    }
+
+    public Optional<DecisionResult> findOutcome(
+            String stream, String decision, String idempotencyKey, ReadOptions options) {
+        return waitFor(() -> findOutcomeAsync(stream, decision, idempotencyKey, options));
+    }
+
+    public CompletableFuture<OutcomePage> readOutcomesAsync(String stream, @Nullable String cursor) {
+        return readOutcomesAsync(stream, cursor, DEFAULT_OUTCOME_PAGE_SIZE, ReadOptions.DEFAULTS);
+    }
+
+    /** Returns up to {@code limit} outcomes after {@code cursor}, or from the start if it is null. Never stale. */
+    public CompletableFuture<OutcomePage> readOutcomesAsync(
+            String stream, @Nullable String cursor, int limit, ReadOptions options) {
+        return startCall(options.timeout(), call -> DecisionCalls.readOutcomes(call, stream, cursor, limit, options));
+    }
+
+    public OutcomePage readOutcomes(String stream, @Nullable String cursor) {
+        return waitFor(() -> readOutcomesAsync(stream, cursor));
+    }
+
+    public OutcomePage readOutcomes(String stream, @Nullable String cursor, int limit, ReadOptions options) {
+        return waitFor(() -> readOutcomesAsync(stream, cursor, limit, options));
+    }
+
+    public CompletableFuture<ClusterStatus> getStatusAsync() {
+        return getStatusAsync(null);
+    }
+
+    /** Asks every shard of every node. A node that does not answer within {@code timeout} is reported as unreachable. */
+    public CompletableFuture<ClusterStatus> getStatusAsync(@Nullable Duration timeout) {
+        return startCall(timeout, OperatorCalls::getStatus);
+    }
+
+    public ClusterStatus getStatus() {
+        return waitFor(this::getStatusAsync);
+    }
+
+    /** Checkpoints every replica, waiting up to 10 minutes. Fails, after the others are done, if a node is unreachable. */
+    public CompletableFuture<Void> checkpointAsync() {
+        return startCall(
+                MAX_TIMEOUT,
+                call -> OperatorCalls.sendToReplicas(
+                        call,
+                        FrameType.CHECKPOINT,
+                        call.cluster().getLayout().getNodes().stream()
+                                .map(NodeAddress::id)
+                                .toList()));
+    }
+
+    public void checkpoint() {
+        waitFor(this::checkpointAsync);
+    }
+
+    /** Lets the replicas of {@code nodeId} vote without proof that their disk is current. Acknowledged writes can be lost. */
+    public CompletableFuture<Void> acceptDataLossAsync(int nodeId) {
+        return startCall(null, call -> OperatorCalls.sendToReplicas(call, FrameType.ACCEPT_DATA_LOSS, List.of(nodeId)));
+    }
+
+    public void acceptDataLoss(int nodeId) {
+        waitFor(() -> acceptDataLossAsync(nodeId));
+    }
+
+    /** Returns whether a node has answered, after which {@link #getLayout} and {@link #getSchema} never block. */
+    public boolean isClusterKnown() {
+        return submitter.getMetadata() != null;
+    }
+
+    public ClusterLayout getLayout() {
+        return waitForCluster(null).getLayout();
+    }
+
+    public SchemaDescriptor getSchema() {
+        return waitForCluster(null).getSchema();
+    }
+
+    /** Fails the unfinished calls and stops the I/O thread. */
+    @Override
+    public void close() {
+        submitter.close();
+    }
+
+    static long toTimeoutNanos(Duration timeout) {
+        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
+        if (timeoutMillis < 1 || timeoutMillis > Limits.MAX_TIMEOUT_MILLIS) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "timeout_ms=%d is outside 1 to %d".formatted(timeoutMillis, Limits.MAX_TIMEOUT_MILLIS));
+        }
+        return timeout.toNanos();
+    }
+
+    ClusterMetadata waitForCluster(@Nullable Duration timeout) {
+        ClusterMetadata cluster = submitter.getMetadata();
+        return cluster != null
+                ? cluster
+                : waitFor(() -> startCall(timeout, call -> CompletableFuture.completedFuture(call.cluster())));
+    }
+
+    private <T extends @Nullable Object> CompletableFuture<T> startCall(
+            @Nullable Duration timeout, Function<Call, CompletableFuture<T>> operation) {
+        try {
+            long deadlineNanos = System.nanoTime() + (timeout == null ? defaultTimeoutNanos : toTimeoutNanos(timeout));
+            ClusterMetadata cluster = submitter.getMetadata();
+            return cluster == null
+                    ? discoverCluster(deadlineNanos).thenCompose(operation)
+                    : operation.apply(new Call(submitter, cluster, deadlineNanos));
+        } catch (VelocityException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    private CompletableFuture<Call> discoverCluster(long deadlineNanos) {
+        Request.Decoder<Call> decoder = (answer, partition, nodeId) ->
+                new Call(submitter, Objects.requireNonNull(submitter.getMetadata()), deadlineNanos);
+        return submitter.submit(
+                new Request<>(Request.Kind.DISCOVERY, FrameType.HELLO, 0, new ByteWriter(0), deadlineNanos, decoder));
+    }
+
+    private <T extends @Nullable Object> T waitFor(Supplier<CompletableFuture<T>> call) {
+        if (submitter.isIoThread()) {
+            throw new IllegalStateException(
+                    "a blocking call in a callback would stop the client's I/O thread; use the Async method");
+        }
+        return Futures.getResult(call.get());
+    }
+}

@@ -1,0 +1,107 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Configures a {@link VelocityClient}. Only {@link #servers} is required. */
+public final class VelocityClientBuilder {
+    static final int MAX_IN_FLIGHT_LIMIT = 1 << 22;
+
+    private static final Duration MIN_CONNECT_TIMEOUT = Duration.ofSeconds(5);
+
+    private List<InetSocketAddress> servers = List.of();
+    private @Nullable String zone;
+    private Duration timeout = Duration.ofSeconds(2);
+    private ThreadFactory threadFactory = new DefaultThreadFactory("velocity-client", true);
+    private boolean readYourWrites;
+    private int maxInFlight = 65_536;
+
+    VelocityClientBuilder() {}
+
+    /** Sets the comma-separated {@code host:port} addresses of one or more nodes; the others are discovered. */
+    public VelocityClientBuilder servers(String addresses) {
+        servers = Arrays.stream(addresses.split(",", -1))
+                .map(address -> parseAddress(address.strip()))
+                .toList();
+        return this;
+    }
+
+    /** Sets the zone whose replicas serve reads. The default is the zone of the first server that answers. */
+    public VelocityClientBuilder zone(String zoneName) {
+        zone = zoneName;
+        return this;
+    }
+
+    /** Sets the default timeout of a call, retries included. The default is 2 s. */
+    public VelocityClientBuilder timeout(Duration callTimeout) {
+        VelocityClient.toTimeoutNanos(callTimeout);
+        timeout = callTimeout;
+        return this;
+    }
+
+    /** Sets the source of the client's one I/O thread, which creates all of its sockets. */
+    public VelocityClientBuilder threadFactory(ThreadFactory factory) {
+        threadFactory = factory;
+        return this;
+    }
+
+    /**
+     * Makes bounded-stale reads reflect every write that this client has had acknowledged. Off by default, because such
+     * reads then wait for replication, and fail on a cut-off replica. Turn it on instead of passing tokens by hand.
+     */
+    public VelocityClientBuilder readYourWrites(boolean enabled) {
+        readYourWrites = enabled;
+        return this;
+    }
+
+    /** Sets how many requests may be unfinished; further ones fail with {@code OVERLOADED}. The default is 65,536. */
+    public VelocityClientBuilder maxInFlight(int requestCount) {
+        if (requestCount < 1 || requestCount > MAX_IN_FLIGHT_LIMIT) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "maxInFlight=%d is outside 1 to %d".formatted(requestCount, MAX_IN_FLIGHT_LIMIT));
+        }
+        maxInFlight = requestCount;
+        return this;
+    }
+
+    /** Returns a client that connects in the background. Its calls wait for a node until their own timeout. */
+    public VelocityClient build() {
+        if (servers.isEmpty()) {
+            throw new VelocityException(ErrorCode.INVALID_INPUT, "servers is required");
+        }
+        return new VelocityClient(
+                new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight));
+    }
+
+    /** Returns a client once a node has answered. Throws {@code NO_QUORUM} after the timeout or 5 s, whichever is longer. */
+    public VelocityClient connect() {
+        VelocityClient client = build();
+        try {
+            client.waitForCluster(timeout.compareTo(MIN_CONNECT_TIMEOUT) > 0 ? timeout : MIN_CONNECT_TIMEOUT);
+            return client;
+        } catch (RuntimeException exception) {
+            client.close();
+            throw exception;
+        }
+    }
+
+    private static InetSocketAddress parseAddress(String address) {
+        int colonIndex = address.lastIndexOf(':');
+        String portText = address.substring(colonIndex + 1);
+        int port = portText.matches("[0-9]{1,5}") ? Integer.parseInt(portText) : 0;
+        if (colonIndex < 1 || port < 1 || port > 65_535) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "server address '%s' must be host:port, with a port from 1 to 65535".formatted(address));
+        }
+        return InetSocketAddress.createUnresolved(address.substring(0, colonIndex), port);
+    }
+}
