@@ -1,0 +1,71 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands of a log entry. A command is a {@code u8} code, a {@code var} length and a body, in the encodings of
+ * {@code docs/protocol.md}. Codes and bodies are stored in the log: to change a body, add a type.
+ */
+enum CommandType {
+    /** A new event: its record key, {@code bool} has a time, {@code var} time if so, {@code fields} as sent. */
+    APPEND(1),
+    /** A repeated event: {@code var} stream, {@code text} primary key, the original {@code position}. */
+    DUPLICATE(2),
+    /** A request without effect: {@code u8} error code, {@code string} message. */
+    REFUSE(3),
+    /** A new binding: {@code var} key length, the record's key, the record's value. */
+    BIND(4),
+    /** A repeated binding. The body is empty. */
+    REPEAT_BINDING(5),
+    /** A new decision: {@code var} length, the decision body, then the event's record value unless there is none. */
+    DECIDE(6),
+    /** A repeated decision: the value of its outcome record. */
+    REPLAY_OUTCOME(7),
+    /** A batch of deltas from a source partition; see {@link DeltaBatch}. */
+    DELIVER(8),
+    /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
+    TRIM(9),
+    /** The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. */
+    DIGEST(10);
+
+    private static final @Nullable CommandType[] BY_CODE = new CommandType[256];
+
+    static {
+        for (CommandType type : values()) {
+            BY_CODE[type.code] = type;
+        }
+    }
+
+    private final int code;
+
+    CommandType(int code) {
+        this.code = code;
+    }
+
+    static CommandType read(ByteReader reader) {
+        int code = reader.readByte();
+        CommandType type = BY_CODE[code];
+        if (type == null) {
+            throw new IllegalStateException("unknown command type %d: the log is from a newer version".formatted(code));
+        }
+        return type;
+    }
+
+    static void writeRefusal(ErrorCode code, String message, ByteWriter entry) {
+        int prefixOffset = REFUSE.beginCommand(entry);
+        entry.writeByte(code.getWireCode()).writeString(message);
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    /** Starts a command and returns the offset to pass to {@link SizePrefix#endContent}. */
+    int beginCommand(ByteWriter entry) {
+        return SizePrefix.beginContent(entry.writeByte(code));
+    }
+
+    void writeCommand(byte[] array, int offset, int length, ByteWriter entry) {
+        entry.writeByte(code).writeVarLong(length).writeBytes(array, offset, length);
+    }
+}

@@ -1,0 +1,174 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PackedText;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies log entries and window chunks in groups of steps, so that their cache misses overlap. The first pass over a
+ * group decodes the keys and prefetches their table slots, the second prefetches their window entries, and the third
+ * applies the steps in order. A step is a command or a single window input.
+ */
+final class EntryApplier {
+    private static final int GROUP_SIZE = 32;
+
+    private final PartitionComponents components;
+    private final PartitionWindows windows;
+    private final EventApplier events;
+    private final DecisionApplier decisions;
+    private final Step[] steps = new Step[GROUP_SIZE];
+    private final ByteReader entry = new ByteReader();
+    private final ByteReader decoder = new ByteReader();
+    private final ByteReader command = new ByteReader();
+    private int stepCount;
+    private long epoch;
+
+    EntryApplier(Schema schema, PartitionComponents components) {
+        this.components = components;
+        windows = components.windows();
+        events = new EventApplier(schema, components);
+        decisions = new DecisionApplier(schema, components);
+        Arrays.setAll(steps, index -> new Step());
+    }
+
+    void applyEntry(long entryEpoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
+        epoch = entryEpoch;
+        entry.wrap(payload, offset, payload.length - offset);
+        components.progress().advanceLogTime(entry.readLong());
+        while (entry.hasRemaining()) {
+            CommandType type = CommandType.read(entry);
+            int length = entry.readVarInt();
+            int start = entry.skipBytes(length);
+            if (type == CommandType.DELIVER) {
+                components.inbox().acceptBatch(decoder.wrap(payload, start, length));
+                while (decoder.hasRemaining()) {
+                    decodeInput(decoder, addStep(payload, sink));
+                }
+            }
+            Step step = addStep(payload, sink);
+            step.type = type;
+            step.start = start;
+            step.end = start + length;
+            if (type == CommandType.APPEND) {
+                int streamId = RecordKeys.readStreamId(decoder.wrap(payload, start, length));
+                PackedText.skip(decoder);
+                windows.decodeKey(windows.getWindowsIndex(streamId, 0), decoder, step.key);
+            }
+        }
+        applySteps(payload, sink);
+    }
+
+    /** Adds the inputs of a checkpoint, which are already part of the digest and of a stored chunk. */
+    void replayInputs(ByteReader inputs) {
+        while (inputs.hasRemaining()) {
+            while (stepCount < GROUP_SIZE && inputs.hasRemaining()) {
+                decodeInput(inputs, steps[stepCount++]);
+            }
+            prefetchEntries();
+            for (int index = 0; index < stepCount; index++) {
+                events.addInput(inputs.getArray(), steps[index].end, steps[index].key);
+            }
+            stepCount = 0;
+        }
+    }
+
+    private Step addStep(byte[] payload, @Nullable AnswerSink sink) {
+        if (stepCount == GROUP_SIZE) {
+            applySteps(payload, sink);
+        }
+        return steps[stepCount++];
+    }
+
+    private void decodeInput(ByteReader inputs, Step step) {
+        step.type = null;
+        step.start = inputs.getOffset();
+        int length = inputs.readVarInt();
+        step.end = inputs.getOffset() + length;
+        windows.decodeKey(windows.readWindowsIndex(inputs), inputs, step.key);
+        inputs.skipBytes(step.end - inputs.getOffset());
+    }
+
+    private void prefetchEntries() {
+        for (int index = 0; index < stepCount; index++) {
+            Step step = steps[index];
+            if (step.type == null || step.type == CommandType.APPEND) {
+                windows.getWindows(step.key.windowsIndex).prefetchEntries(step.key.hash);
+            }
+        }
+    }
+
+    private void applySteps(byte[] payload, @Nullable AnswerSink sink) {
+        prefetchEntries();
+        for (int index = 0; index < stepCount; index++) {
+            Step step = steps[index];
+            CommandType type = step.type;
+            if (type == null) {
+                events.applyDelta(payload, step.start, step.end, step.key);
+                continue;
+            }
+            components.progress().advancePosition(epoch);
+            if (type == CommandType.APPEND) {
+                events.applyAppend(payload, step.start, step.end, step.key, sink);
+            } else {
+                command.wrap(payload, step.start, step.end - step.start);
+                byte[] outcome = applyCommand(type);
+                if (sink != null) {
+                    answerCommand(type, outcome, sink);
+                }
+            }
+        }
+        stepCount = 0;
+    }
+
+    /** Returns the outcome record if the command is a decision. */
+    private byte @Nullable [] applyCommand(CommandType type) {
+        switch (type) {
+            case BIND -> decisions.applyBinding(command);
+            case DECIDE -> {
+                return decisions.applyDecision(command);
+            }
+            case REPLAY_OUTCOME -> {
+                return command.readBytes(command.getRemaining());
+            }
+            case TRIM -> components.outbox().applyTrimCommand(command);
+            case DIGEST ->
+                components.digest().applyCommand(command, components.progress().getOffset());
+            case APPEND, DELIVER, DUPLICATE, REFUSE, REPEAT_BINDING -> {}
+        }
+        return null;
+    }
+
+    private void answerCommand(CommandType type, byte @Nullable [] outcome, AnswerSink sink) {
+        if (type == CommandType.REFUSE) {
+            sink.refuse(ErrorCode.fromWireCode(command.readByte()), command.readString());
+            return;
+        }
+        ByteWriter answer = sink.beginAnswer();
+        if (answer == null) {
+            return;
+        }
+        if (outcome != null) {
+            OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(type == CommandType.REPLAY_OUTCOME));
+        } else if (type == CommandType.DUPLICATE) {
+            events.writeDuplicateAnswer(command, answer);
+        } else if (type == CommandType.BIND || type == CommandType.REPEAT_BINDING) {
+            components.progress().writePosition(answer);
+        }
+        sink.endAnswer();
+    }
+
+    /** A range of the payload: the body of a command, or a window input if {@code type} is null. */
+    private static final class Step {
+        final WindowOperation key = new WindowOperation();
+
+        @Nullable
+        CommandType type;
+
+        int start;
+        int end;
+    }
+}

@@ -1,0 +1,111 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.PackedText;
+
+/** Makes the delivery of deltas exactly-once: it remembers the last delta that was applied from each source. */
+final class Inbox {
+    /** The highest time that a window store accepts. */
+    private static final long MAX_TIME = (1L << 47) - 1;
+
+    private final int partition;
+    private final long schemaVersion;
+    private final PartitionWindows windows;
+    private final long[] sequenceBySource;
+    private final long[] offsetBySource;
+    private final DeltaBatch header = new DeltaBatch();
+
+    Inbox(int partition, int partitionCount, long schemaVersion, PartitionWindows windows) {
+        this.partition = partition;
+        this.schemaVersion = schemaVersion;
+        this.windows = windows;
+        sequenceBySource = new long[partitionCount];
+        offsetBySource = new long[partitionCount];
+    }
+
+    long getDeliveredSequence(int source) {
+        return sequenceBySource[source];
+    }
+
+    long getDeliveredOffset(int source) {
+        return offsetBySource[source];
+    }
+
+    /** Validates and consumes one batch. If it is malformed, {@code entry} is unchanged. */
+    void writeDeliverCommand(ByteReader batch, ByteWriter entry) {
+        int batchOffset = batch.getOffset();
+        header.readHeader(batch);
+        if (header.source >= sequenceBySource.length
+                || header.destination != partition
+                || header.schemaVersion != schemaVersion) {
+            throw new MalformedDataException(
+                    "partition=%d with schema version=%d received deltas from source=%d for destination=%d with version=%d"
+                            .formatted(
+                                    partition, schemaVersion, header.source, header.destination, header.schemaVersion));
+        }
+        for (int index = 0; index < header.deltaCount; index++) {
+            validateDelta(batch);
+        }
+        CommandType.DELIVER.writeCommand(batch.getArray(), batchOffset, batch.getOffset() - batchOffset, entry);
+    }
+
+    /**
+     * Marks a committed batch as delivered and advances {@code command} to its first new delta. The caller must apply
+     * the deltas that remain in {@code command}: none of a repeated batch, and none of a batch that follows a gap.
+     */
+    void acceptBatch(ByteReader command) {
+        header.readHeader(command);
+        long deliveredSequence = sequenceBySource[header.source];
+        if (header.firstSequence > deliveredSequence + 1 || header.getLastSequence() <= deliveredSequence) {
+            command.skipBytes(command.getRemaining());
+            return;
+        }
+        for (long sequence = header.firstSequence; sequence <= deliveredSequence; sequence++) {
+            command.skipBytes(command.readVarInt());
+        }
+        sequenceBySource[header.source] = header.getLastSequence();
+        offsetBySource[header.source] = header.lastSourceOffset;
+    }
+
+    /** Writes {@code [var source, var offset]} for every source. */
+    void writeSourceOffsets(ByteWriter answer) {
+        answer.writeVarLong(offsetBySource.length);
+        for (int source = 0; source < offsetBySource.length; source++) {
+            answer.writeVarLong(source).writeVarLong(offsetBySource[source]);
+        }
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        for (int source = 0; source < sequenceBySource.length; source++) {
+            metadata.writeVarLong(sequenceBySource[source]).writeVarLong(offsetBySource[source]);
+        }
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        for (int source = 0; source < sequenceBySource.length; source++) {
+            sequenceBySource[source] = metadata.readVarLong();
+            offsetBySource[source] = metadata.readVarLong();
+        }
+    }
+
+    private void validateDelta(ByteReader batch) {
+        int length = batch.readVarInt();
+        int start = batch.getOffset();
+        KeyWindows keyWindows = windows.getWindows(windows.readWindowsIndex(batch));
+        int keyBytes = PackedText.validate(batch);
+        long time = batch.readVarLong();
+        keyWindows.loadValues(batch);
+        int keyIndex = keyWindows.getDefinition().index();
+        if (keyIndex == 0
+                || keyBytes > Limits.MAX_KEY_BYTES
+                || time < 0
+                || time > MAX_TIME
+                || batch.getOffset() - start != length) {
+            throw new MalformedDataException("invalid delta with keyIndex=%d, keyBytes=%d, time=%d and length=%d"
+                    .formatted(keyIndex, keyBytes, time, length));
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import java.util.Arrays;
+
+/** The deltas that this partition has produced for secondary keys, numbered from 1 for each destination. */
+final class Outbox {
+    private final DeltaQueue[] queues;
+    private final DeltaBatch batch = new DeltaBatch();
+    private long sizeBytes;
+
+    Outbox(int partition, int partitionCount, long schemaVersion) {
+        queues = new DeltaQueue[partitionCount];
+        Arrays.setAll(queues, destination -> new DeltaQueue());
+        batch.source = partition;
+        batch.schemaVersion = schemaVersion;
+    }
+
+    DeltaQueue getQueue(int destination) {
+        return queues[destination];
+    }
+
+    long getSizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Returns the partition of a secondary key. */
+    int findDestination(byte[] array, int keyOffset, int keyLength) {
+        return ClusterLayout.findPartition(array, keyOffset, keyLength, queues.length);
+    }
+
+    void addDelta(int destination, long sourceOffset, ByteWriter input) {
+        queues[destination].addDelta(sourceOffset, input.getArray(), 0, input.getSize());
+        sizeBytes += input.getSize();
+    }
+
+    long writeBatch(int destination, long afterSequence, int maxBytes, ByteWriter writer) {
+        DeltaQueue queue = queues[destination];
+        long start = Math.clamp(afterSequence, queue.getTrimmedSequence(), queue.getLastSequence());
+        long lastSequence = queue.findBatchEnd(start, maxBytes);
+        batch.destination = destination;
+        batch.firstSequence = start + 1;
+        batch.deltaCount = (int) (lastSequence - start);
+        batch.lastSourceOffset = lastSequence == start ? 0 : queue.getSourceOffset(lastSequence);
+        batch.writeHeader(writer);
+        queue.writeDeltas(start + 1, lastSequence, writer);
+        return lastSequence;
+    }
+
+    void writeTrimCommand(long[] sequenceByDestination, ByteWriter entry) {
+        int prefixOffset = CommandType.TRIM.beginCommand(entry);
+        for (int destination = 0; destination < queues.length; destination++) {
+            if (sequenceByDestination[destination] > queues[destination].getTrimmedSequence()) {
+                entry.writeVarLong(destination).writeVarLong(sequenceByDestination[destination]);
+            }
+        }
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    void applyTrimCommand(ByteReader command) {
+        while (command.hasRemaining()) {
+            DeltaQueue queue = queues[command.readVarInt()];
+            sizeBytes -= queue.getSizeBytes();
+            queue.trimDeltas(command.readVarLong());
+            sizeBytes += queue.getSizeBytes();
+        }
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        for (DeltaQueue queue : queues) {
+            queue.writeCheckpoint(metadata);
+        }
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        for (DeltaQueue queue : queues) {
+            queue.restoreCheckpoint(metadata);
+            sizeBytes += queue.getSizeBytes();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+
+/** Numbers the outcomes of each stream from 0 without gaps, so that point lookups suffice to list them in order. */
+final class OutcomeFeed {
+    private final long[] countByStream;
+
+    OutcomeFeed(int streamCount) {
+        countByStream = new long[streamCount];
+    }
+
+    /** Returns the record key for the next outcome of a stream. */
+    byte[] addOutcome(int streamId) {
+        return RecordKeys.createFeedKey(streamId, countByStream[streamId]++);
+    }
+
+    long getOutcomeCount(int streamId) {
+        return countByStream[streamId];
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        for (long count : countByStream) {
+            metadata.writeVarLong(count);
+        }
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        for (int streamId = 0; streamId < countByStream.length; streamId++) {
+            countByStream[streamId] = metadata.readVarLong();
+        }
+    }
+}

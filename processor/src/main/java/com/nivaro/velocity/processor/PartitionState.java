@@ -1,0 +1,193 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deterministic state machine of one replica of a partition. It does no I/O and reads no clock. It is confined to
+ * one thread at a time: it may be restored on a background thread and then handed to its shard.
+ *
+ * <p>An entry is an {@code i64} log time followed by zero or more commands. Only {@link #applyEntry} changes the
+ * replicated state; the {@code write...Command} methods and {@link PreparedWrite} only encode commands.
+ */
+public final class PartitionState implements AutoCloseable {
+    private final PartitionComponents components;
+    private final CheckpointMetadata metadata;
+    private final RequestValidator validator;
+    private final ReadRequests reads;
+    private final EntryApplier applier;
+
+    /**
+     * Creates an empty state, or restores a checkpoint; its window chunks must then be replayed before any other call.
+     *
+     * @param hashSeed seeds the in-memory hash tables; it may differ between replicas and restarts
+     * @throws IllegalStateException if the checkpoint belongs to another partition, partition count or schema
+     */
+    public PartitionState(
+            Schema schema, int partition, int partitionCount, long hashSeed, byte @Nullable [] checkpointMetadata) {
+        components = PartitionComponents.createEmpty(schema, partition, partitionCount, hashSeed);
+        metadata = new CheckpointMetadata(schema, partition, partitionCount);
+        validator = new RequestValidator(schema, partition, partitionCount);
+        reads = new ReadRequests(validator, components);
+        applier = new EntryApplier(schema, components);
+        if (checkpointMetadata != null) {
+            try {
+                metadata.restoreState(checkpointMetadata, components);
+            } catch (RuntimeException exception) {
+                components.close();
+                throw exception;
+            }
+        }
+    }
+
+    /** Restores the window inputs of one chunk of the restored checkpoint or of an earlier one. */
+    public void replayWindowChunk(byte[] chunk) {
+        applier.replayInputs(components.inputLog().openChunk(chunk));
+    }
+
+    /**
+     * Validates the body of a write request and copies what it needs.
+     *
+     * @throws VelocityException if the request violates the schema or a limit, or belongs to another partition
+     * @throws MalformedDataException if it violates the encoding
+     */
+    public PreparedWrite prepareWrite(FrameType type, ByteReader body) {
+        return switch (type) {
+            case APPEND -> validator.prepareAppend(body);
+            case BIND -> validator.prepareBinding(body);
+            case DECIDE -> validator.prepareDecision(body);
+            default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
+        };
+    }
+
+    /** Like {@link #prepareWrite}, for the part of a read request that follows its minimum positions. */
+    public PreparedRead prepareRead(FrameType type, ByteReader restOfBody) {
+        return reads.prepareRead(type, restOfBody);
+    }
+
+    /** Returns the value of a record that was put after the last completed checkpoint began, or null. */
+    public byte @Nullable [] findRecentRecord(byte[] key) {
+        return components.records().findRecord(key);
+    }
+
+    /** Applies the committed entry that fills {@code payload} from {@code offset}. Each command takes one offset. */
+    public void applyEntry(long epoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
+        applier.applyEntry(epoch, payload, offset, sink);
+    }
+
+    /** Returns the epoch of the last applied command. */
+    public long getEpoch() {
+        return components.progress().getEpoch();
+    }
+
+    /** Returns the number of applied commands. */
+    public long getOffset() {
+        return components.progress().getOffset();
+    }
+
+    /** Returns the highest log time of an applied entry. */
+    public long getLogTime() {
+        return components.progress().getLogTime();
+    }
+
+    /** Returns the number of deltas ever produced for {@code destination}. */
+    public long getLastDeltaSequence(int destination) {
+        return components.outbox().getQueue(destination).getLastSequence();
+    }
+
+    public long getTrimmedSequence(int destination) {
+        return components.outbox().getQueue(destination).getTrimmedSequence();
+    }
+
+    /** Returns the encoded size of the deltas that have not been trimmed. */
+    public long getOutboxBytes() {
+        return components.outbox().getSizeBytes();
+    }
+
+    /**
+     * Writes a batch, possibly empty, of the untrimmed deltas that follow {@code afterSequence}, and returns its last
+     * sequence number. A batch never splits the deltas of one command, and they exceed {@code maxBytes} only for that
+     * reason.
+     */
+    public long writeDeltaBatch(int destination, long afterSequence, int maxBytes, ByteWriter out) {
+        return components.outbox().writeBatch(destination, afterSequence, maxBytes, out);
+    }
+
+    /**
+     * Consumes one batch, including its header. When the command is applied, it skips the deltas that were delivered
+     * before, and ignores the batch if an earlier delta is missing.
+     *
+     * @throws MalformedDataException if the batch is invalid; {@code entry} is then unchanged
+     */
+    public void writeDeliverCommand(ByteReader batch, ByteWriter entry) {
+        components.inbox().writeDeliverCommand(batch, entry);
+    }
+
+    public long getDeliveredSequence(int source) {
+        return components.inbox().getDeliveredSequence(source);
+    }
+
+    /** Returns the offset in {@code source} of the command that produced the last applied delta. */
+    public long getDeliveredOffset(int source) {
+        return components.inbox().getDeliveredOffset(source);
+    }
+
+    /** Writes a command that discards the deltas up to the sequence number that each destination has committed. */
+    public void writeTrimCommand(long[] sequenceByDestination, ByteWriter entry) {
+        components.outbox().writeTrimCommand(sequenceByDestination, entry);
+    }
+
+    /**
+     * Writes a command that carries this replica's digest as of the last applied digest command. Applying it throws
+     * {@link IllegalStateException} on a replica that had another digest there.
+     */
+    public void writeDigestCommand(ByteWriter entry) {
+        components.digest().writeCommand(entry);
+    }
+
+    /** Freezes the changes since the previous checkpoint, which must have completed. */
+    public CheckpointCut beginCheckpoint() {
+        RecordGeneration records = components.records().freezeGeneration();
+        long windowExpiryTime = components.inputLog().getExpiryTime();
+        List<byte[]> windowChunks = components.inputLog().takeChunks();
+        return new CheckpointCut(
+                records, windowChunks, windowExpiryTime, getLogTime(), metadata.encodeState(components));
+    }
+
+    /** Frees the frozen records, once lookups in the storage find them. */
+    public void completeCheckpoint() {
+        components.records().releaseFrozenGeneration();
+    }
+
+    /** Returns the size of the records and window inputs since the last {@link #beginCheckpoint}. */
+    public long getUncheckpointedBytes() {
+        return components.records().getActiveBytes() + components.inputLog().getInputBytes();
+    }
+
+    /** Frees a bounded amount of expired window state, and returns whether more is due. It changes no answer. */
+    public boolean sweep() {
+        return components.windows().sweep(getLogTime());
+    }
+
+    /** Returns the number of primary and secondary keys that have window state. */
+    public long getKeyCount() {
+        return components.windows().getKeyCount();
+    }
+
+    /** Returns the native memory of the windows and recent records. */
+    public long getAllocatedBytes() {
+        return components.windows().getAllocatedBytes() + components.records().getAllocatedBytes();
+    }
+
+    @Override
+    public void close() {
+        components.close();
+    }
+}

@@ -1,0 +1,31 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** The first step of a decision, which binds its idempotency key to one request for ever. */
+record PreparedBinding(DecisionBody body, int targetPartition) implements PreparedWrite {
+    static final String CONFLICT_MESSAGE = "the idempotency key was used for another request";
+
+    @Override
+    public byte[][] getRecordKeys() {
+        return new byte[][] {body.createBindingKey()};
+    }
+
+    @Override
+    public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        byte[] binding = stored[0];
+        byte[] fingerprint = body.computeFingerprint();
+        if (binding == null) {
+            int prefixOffset = CommandType.BIND.beginCommand(entry);
+            entry.writeSizedBytes(body.createBindingKey());
+            entry.writeBytes(BindingRecord.encodeValue(targetPartition, fingerprint));
+            SizePrefix.endContent(entry, prefixOffset);
+        } else if (BindingRecord.hasFingerprint(binding, fingerprint)) {
+            SizePrefix.endContent(entry, CommandType.REPEAT_BINDING.beginCommand(entry));
+        } else {
+            CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, CONFLICT_MESSAGE, entry);
+        }
+    }
+}

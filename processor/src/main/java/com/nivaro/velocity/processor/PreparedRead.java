@@ -1,0 +1,21 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A validated read request. */
+public interface PreparedRead {
+    /** Returns the keys of the records to look up; none for a read of aggregates. */
+    byte[][] getRecordKeys();
+
+    /** Returns whether the answer depends on deltas from other partitions. */
+    boolean isSecondaryKey();
+
+    /**
+     * Writes the answer after its position and freshness, from the partition's current state.
+     *
+     * @param stored the current value of each record key, or null
+     * @param asOf at least the partition's log time
+     */
+    void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer);
+}

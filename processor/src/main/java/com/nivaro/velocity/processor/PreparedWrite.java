@@ -1,0 +1,19 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A validated write request. The owner latches and looks up its records, then logs the result as one command. */
+public interface PreparedWrite {
+    /** Returns the one or two distinct keys of the records that the command reads or writes. */
+    byte[][] getRecordKeys();
+
+    /**
+     * Appends exactly one command to {@code entry}.
+     *
+     * @param stored the current value of each record key, or null; no other command may change these records before
+     *     this one is applied
+     * @param timeMillis the cluster time, which is at most the log time of the entry
+     */
+    void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry);
+}

@@ -1,0 +1,172 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the read requests of {@code docs/protocol.md} and writes their answers. */
+final class ReadRequests {
+    private static final int FLAG_LIST_SOURCES = 1;
+    private static final byte[][] NO_RECORD_KEYS = {};
+
+    /** A page of the outcome feed ends with the outcome that takes it to this size. */
+    private static final int MAX_FEED_PAGE_BYTES = 1024 * 1024;
+
+    private final RequestValidator validator;
+    private final PartitionComponents components;
+
+    ReadRequests(RequestValidator validator, PartitionComponents components) {
+        this.validator = validator;
+        this.components = components;
+    }
+
+    PreparedRead prepareRead(FrameType type, ByteReader body) {
+        PreparedRead read = switch (type) {
+            case READ_AGGREGATES -> prepareAggregatesRead(body);
+            case READ_EVENT -> prepareEventRead(body);
+            case READ_BINDING -> prepareBindingRead(body);
+            case READ_OUTCOME -> prepareOutcomeRead(body);
+            case READ_OUTCOME_FEED -> prepareFeedRead(body);
+            default -> throw new MalformedDataException("frame type %s is not a read".formatted(type));
+        };
+        body.requireEnd();
+        return read;
+    }
+
+    private PreparedRead prepareAggregatesRead(ByteReader body) {
+        StreamDefinition stream = validator.readStream(body);
+        int keyIndex = body.readVarInt();
+        if (keyIndex >= stream.keys().size()) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%d".formatted(stream.name(), keyIndex));
+        }
+        boolean listsSources = RequestValidator.readFlag(body, FLAG_LIST_SOURCES) && keyIndex > 0;
+        int keyOffset = validator.validateLocalKey(
+                body, stream.keys().get(keyIndex).field().name());
+        byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
+        return new AggregatesRead(
+                components.windows().getWindows(stream.id(), keyIndex), key, listsSources ? components.inbox() : null);
+    }
+
+    private PreparedRead prepareEventRead(ByteReader body) {
+        StreamDefinition stream = validator.readStream(body);
+        return new RecordRead(validator.readEventKey(body, stream), (value, answer) -> {
+            EventRecord event = EventRecord.decode(value);
+            answer.writeVarLong(event.time()).writeVarLong(event.epoch()).writeVarLong(event.offset());
+            FieldValues values = new FieldValues(stream.fields());
+            event.loadFields(values);
+            stream.fields().forEach(field -> values.writeField(field, answer));
+        });
+    }
+
+    private PreparedRead prepareBindingRead(ByteReader body) {
+        int keyOffset = validator.validateLocalKey(body, RequestValidator.IDEMPOTENCY_KEY);
+        return new RecordRead(
+                RecordKeys.createBindingKey(body.getArray(), keyOffset, body.getOffset() - keyOffset),
+                (value, answer) -> answer.writeVarLong(BindingRecord.getTargetPartition(value)));
+    }
+
+    private static PreparedRead prepareOutcomeRead(ByteReader body) {
+        int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
+        return new RecordRead(
+                RecordKeys.createOutcomeKey(body.getArray(), keyOffset, body.getOffset() - keyOffset),
+                OutcomeRecord::writeOutcome);
+    }
+
+    private PreparedRead prepareFeedRead(ByteReader body) {
+        int streamId = validator.readStream(body).id();
+        long skipCount = body.readVarLong();
+        long limit = body.readVarLong();
+        if (limit < 1 || limit > Limits.MAX_OUTCOME_FEED_COUNT) {
+            throw RequestValidator.createInvalidInput("limit must be 1 to " + Limits.MAX_OUTCOME_FEED_COUNT);
+        }
+        if (skipCount < 0) {
+            throw RequestValidator.createInvalidInput("the number of outcomes to skip exceeds 63 bits");
+        }
+        byte[][] keys = new byte[(int) limit][];
+        Arrays.setAll(keys, index -> RecordKeys.createFeedKey(streamId, skipCount + index));
+        return new FeedRead(keys);
+    }
+
+    /** Lists the delivered offsets of {@code sources} unless it is null. */
+    private record AggregatesRead(
+            KeyWindows windows, byte[] key, @Nullable Inbox sources) implements PreparedRead {
+        @Override
+        public byte[][] getRecordKeys() {
+            return NO_RECORD_KEYS;
+        }
+
+        @Override
+        public boolean isSecondaryKey() {
+            return windows.getDefinition().index() > 0;
+        }
+
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            windows.loadTotals(key, 0, key.length, asOf);
+            windows.writeTotals(answer);
+            if (sources == null) {
+                answer.writeVarLong(0);
+            } else {
+                sources.writeSourceOffsets(answer);
+            }
+        }
+    }
+
+    private record RecordRead(byte[] key, BiConsumer<byte[], ByteWriter> valueEncoder) implements PreparedRead {
+        @Override
+        public byte[][] getRecordKeys() {
+            return new byte[][] {key};
+        }
+
+        @Override
+        public boolean isSecondaryKey() {
+            return false;
+        }
+
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            byte[] value = stored[0];
+            answer.writeBoolean(value != null);
+            if (value != null) {
+                valueEncoder.accept(value, answer);
+            }
+        }
+    }
+
+    private record FeedRead(byte[][] keys) implements PreparedRead {
+        @Override
+        public byte[][] getRecordKeys() {
+            return keys;
+        }
+
+        @Override
+        public boolean isSecondaryKey() {
+            return false;
+        }
+
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            List<byte[]> page = new ArrayList<>();
+            int pageBytes = 0;
+            for (byte[] value : stored) {
+                if (value == null || pageBytes >= MAX_FEED_PAGE_BYTES) {
+                    break;
+                }
+                page.add(value);
+                pageBytes += value.length;
+            }
+            answer.writeList(page, OutcomeRecord::writeOutcome);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.record.RecordGeneration;
+import org.jspecify.annotations.Nullable;
+
+/** The records that no completed checkpoint holds: the active generation, and the frozen one that is being written. */
+final class RecentRecords implements AutoCloseable {
+    private final long hashSeed;
+    private final StateDigest digest;
+    private RecordGeneration active;
+    private @Nullable RecordGeneration frozen;
+    private long activeBytes;
+
+    RecentRecords(long hashSeed, StateDigest digest) {
+        this.hashSeed = hashSeed;
+        this.digest = digest;
+        active = new RecordGeneration(hashSeed);
+    }
+
+    void putRecord(byte[] key, byte[] value) {
+        putRecord(key, 0, key.length, value, value.length);
+    }
+
+    void putRecord(byte[] key, int keyOffset, int keyLength, byte[] value, int valueLength) {
+        active.put(key, keyOffset, keyLength, value, 0, valueLength);
+        activeBytes += keyLength + valueLength;
+        digest.addBytes(key, keyOffset, keyLength);
+        digest.addBytes(value, 0, valueLength);
+    }
+
+    byte @Nullable [] findRecord(byte[] key) {
+        byte[] value = active.get(key);
+        return value != null || frozen == null ? value : frozen.get(key);
+    }
+
+    RecordGeneration freezeGeneration() {
+        if (frozen != null) {
+            throw new IllegalStateException("the previous checkpoint has not completed");
+        }
+        RecordGeneration next = new RecordGeneration(hashSeed);
+        frozen = active;
+        active = next;
+        activeBytes = 0;
+        return frozen;
+    }
+
+    void releaseFrozenGeneration() {
+        if (frozen == null) {
+            throw new IllegalStateException("no checkpoint has begun");
+        }
+        frozen.close();
+        frozen = null;
+    }
+
+    /** Returns the size of the keys and values put since the last freeze. */
+    long getActiveBytes() {
+        return activeBytes;
+    }
+
+    long getAllocatedBytes() {
+        return active.getAllocatedBytes() + (frozen == null ? 0 : frozen.getAllocatedBytes());
+    }
+
+    @Override
+    public void close() {
+        active.close();
+        if (frozen != null) {
+            releaseFrozenGeneration();
+        }
+    }
+}

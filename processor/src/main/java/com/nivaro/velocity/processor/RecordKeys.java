@@ -1,0 +1,63 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.nio.ByteBuffer;
+
+/** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kinds from 4 up are unused. */
+final class RecordKeys {
+    private static final int KIND_BITS = 4;
+    private static final int KIND_EVENT = 0;
+    private static final int KIND_BINDING = 1;
+    private static final int KIND_OUTCOME = 2;
+    private static final int KIND_FEED = 3;
+    private static final int MAX_HEADER_BYTES = 5;
+
+    private RecordKeys() {}
+
+    /**
+     * Returns the key of an event, given its {@code text} id followed by its {@code text} primary key. The id comes
+     * first so that time-ordered ids sort after the records of older files.
+     */
+    static byte[] createEventKey(int streamId, byte[] array, int identityOffset, int identityLength) {
+        return createKey(streamId, KIND_EVENT, array, identityOffset, identityLength);
+    }
+
+    /** Idempotency keys are cluster-wide, so this key names no stream. */
+    static byte[] createBindingKey(byte[] array, int idempotencyKeyOffset, int idempotencyKeyLength) {
+        return createKey(0, KIND_BINDING, array, idempotencyKeyOffset, idempotencyKeyLength);
+    }
+
+    static byte[] createOutcomeKey(byte[] array, int idempotencyKeyOffset, int idempotencyKeyLength) {
+        return createKey(0, KIND_OUTCOME, array, idempotencyKeyOffset, idempotencyKeyLength);
+    }
+
+    /** Returns the key of the stream's outcome number {@code index}, big-endian so that keys sort by it. */
+    static byte[] createFeedKey(int streamId, long index) {
+        return createKey(
+                streamId,
+                KIND_FEED,
+                ByteBuffer.allocate(Long.BYTES).putLong(index).array(),
+                0,
+                Long.BYTES);
+    }
+
+    /** Advances past the start of a key and returns its stream. */
+    static int readStreamId(ByteReader key) {
+        return key.readVarInt() >>> KIND_BITS;
+    }
+
+    private static byte[] createKey(int streamId, int kind, byte[] array, int offset, int length) {
+        int header = streamId << KIND_BITS | kind;
+        if (header >= 0x80) {
+            return new ByteWriter(MAX_HEADER_BYTES + length)
+                    .writeVarLong(header)
+                    .writeBytes(array, offset, length)
+                    .toByteArray();
+        }
+        byte[] key = new byte[1 + length];
+        key[0] = (byte) header;
+        System.arraycopy(array, offset, key, 1, length);
+        return key;
+    }
+}

@@ -1,0 +1,149 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Checks untrusted requests against the schema and the partition, and prepares writes. It throws {@link
+ * VelocityException} for a violated limit and {@link MalformedDataException} for a violated encoding. No message
+ * contains a key or a field's value.
+ */
+final class RequestValidator {
+    static final String EVENT_ID = "id";
+    static final String IDEMPOTENCY_KEY = "idempotency key";
+
+    private static final int FLAG_HAS_TIME = 1;
+
+    private final List<StreamDefinition> streams;
+    private final List<FieldsValidator> eventValidators;
+    private final List<List<FieldsValidator>> parameterValidators;
+    private final int partition;
+    private final int partitionCount;
+
+    RequestValidator(Schema schema, int partition, int partitionCount) {
+        this.partition = partition;
+        this.partitionCount = partitionCount;
+        streams = schema.getStreams();
+        eventValidators = streams.stream().map(FieldsValidator::forEvents).toList();
+        parameterValidators = streams.stream()
+                .map(stream -> stream.decisions().stream()
+                        .map(FieldsValidator::forParameters)
+                        .toList())
+                .toList();
+    }
+
+    static VelocityException createInvalidInput(String message) {
+        return new VelocityException(ErrorCode.INVALID_INPUT, message);
+    }
+
+    /** Advances past a {@code text} key or id and returns the offset at which it starts. */
+    static int validateKey(ByteReader reader, String name) {
+        int offset = reader.getOffset();
+        int size = PackedText.validate(reader);
+        if (size < 1 || size > Limits.MAX_KEY_BYTES) {
+            throw createInvalidInput(
+                    "%s must have 1 to %d bytes, but has %d".formatted(name, Limits.MAX_KEY_BYTES, size));
+        }
+        return offset;
+    }
+
+    /** Reads a flags byte, of which only {@code flag} may be set, and returns whether it is. */
+    static boolean readFlag(ByteReader reader, int flag) {
+        int flags = reader.readByte();
+        if ((flags & ~flag) != 0) {
+            throw createInvalidInput("flags=%d has bits that this node does not support".formatted(flags));
+        }
+        return flags != 0;
+    }
+
+    /** Like {@link #validateKey}, for a key that must belong to this partition. */
+    int validateLocalKey(ByteReader reader, String name) {
+        int offset = validateKey(reader, name);
+        requireLocal(findPartition(reader.getArray(), offset, reader.getOffset()), name);
+        return offset;
+    }
+
+    StreamDefinition readStream(ByteReader reader) {
+        int streamId = reader.readVarInt();
+        if (streamId >= streams.size()) {
+            throw new VelocityException(ErrorCode.UNKNOWN_STREAM, "unknown stream id=%d".formatted(streamId));
+        }
+        return streams.get(streamId);
+    }
+
+    PreparedWrite prepareAppend(ByteReader body) {
+        StreamDefinition stream = readStream(body);
+        boolean hasTime = readFlag(body, FLAG_HAS_TIME);
+        byte[] recordKey = readEventKey(body, stream);
+        long time = hasTime ? body.readVarLong() : PreparedAppend.NO_TIME;
+        if (hasTime && time < 0) {
+            throw createInvalidInput("time must be at least 0");
+        }
+        int fieldsOffset = body.getOffset();
+        eventValidators.get(stream.id()).validateFields(body);
+        return new PreparedAppend(recordKey, time, Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()));
+    }
+
+    /** Reads an event's id and primary key, and returns its record key. */
+    byte[] readEventKey(ByteReader body, StreamDefinition stream) {
+        int identityOffset = validateKey(body, EVENT_ID);
+        validateLocalKey(body, stream.getPrimaryKey().field().name());
+        return RecordKeys.createEventKey(
+                stream.id(), body.getArray(), identityOffset, body.getOffset() - identityOffset);
+    }
+
+    PreparedWrite prepareBinding(ByteReader reader) {
+        DecisionBody body = readDecisionBody(reader);
+        requireLocal(findPartition(body.array(), body.idempotencyKeyOffset(), body.keyOffset()), IDEMPOTENCY_KEY);
+        return new PreparedBinding(body, findTargetPartition(body));
+    }
+
+    PreparedWrite prepareDecision(ByteReader reader) {
+        DecisionBody body = readDecisionBody(reader);
+        requireLocal(findTargetPartition(body), "key");
+        return new PreparedDecision(body);
+    }
+
+    private DecisionBody readDecisionBody(ByteReader reader) {
+        int bodyOffset = reader.getOffset();
+        StreamDefinition stream = readStream(reader);
+        int decisionId = reader.readVarInt();
+        if (decisionId >= stream.decisions().size()) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_DECISION, "stream %s has no decision id=%d".formatted(stream.name(), decisionId));
+        }
+        validateKey(reader, IDEMPOTENCY_KEY);
+        validateKey(reader, "key");
+        if (!readFlag(reader, 1)) {
+            throw createInvalidInput("event_id is required by decision "
+                    + stream.decisions().get(decisionId).name());
+        }
+        validateKey(reader, "event_id");
+        parameterValidators.get(stream.id()).get(decisionId).validateFields(reader);
+        return DecisionBody.decode(Arrays.copyOfRange(reader.getArray(), bodyOffset, reader.getOffset()));
+    }
+
+    private int findTargetPartition(DecisionBody body) {
+        return findPartition(body.array(), body.keyOffset(), body.keyOffset() + body.keyLength());
+    }
+
+    private int findPartition(byte[] array, int startOffset, int endOffset) {
+        return ClusterLayout.findPartition(array, startOffset, endOffset - startOffset, partitionCount);
+    }
+
+    private void requireLocal(int keyPartition, String name) {
+        if (keyPartition != partition) {
+            throw createInvalidInput(
+                    "%s belongs to partition=%d, not to partition=%d".formatted(name, keyPartition, partition));
+        }
+    }
+}

@@ -1,0 +1,75 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects the window inputs between two checkpoints. A chunk is a {@code u8} format version, the {@code var} schema
+ * version, and inputs in the format of {@link KeyWindows}.
+ */
+final class WindowInputLog {
+    private static final int VERSION = 1;
+    /** Below the size from which ZGC allocates on its shared medium pages. */
+    private static final int CHUNK_BYTES = 128 * 1024;
+
+    private final long schemaVersion;
+    private final ByteWriter openChunk = new ByteWriter();
+    private List<byte[]> chunks = new ArrayList<>();
+    private long inputBytes;
+    private long expiryTime;
+
+    WindowInputLog(long schemaVersion) {
+        this.schemaVersion = schemaVersion;
+    }
+
+    void addInput(byte[] array, int offset, int length, long inputExpiryTime) {
+        if (openChunk.getSize() + length > CHUNK_BYTES) {
+            closeChunk();
+        }
+        if (openChunk.isEmpty()) {
+            openChunk.writeByte(VERSION).writeVarLong(schemaVersion);
+        }
+        openChunk.writeBytes(array, offset, length);
+        inputBytes += length;
+        expiryTime = Math.max(expiryTime, inputExpiryTime);
+    }
+
+    long getInputBytes() {
+        return inputBytes;
+    }
+
+    /** Returns the log time from which no window covers any of the collected inputs. */
+    long getExpiryTime() {
+        return expiryTime;
+    }
+
+    /** Returns the collected inputs and starts again with none. */
+    List<byte[]> takeChunks() {
+        closeChunk();
+        List<byte[]> completed = chunks;
+        chunks = new ArrayList<>();
+        inputBytes = 0;
+        expiryTime = 0;
+        return completed;
+    }
+
+    /** Returns a reader of the inputs in {@code chunk}. */
+    ByteReader openChunk(byte[] chunk) {
+        ByteReader reader = FormatVersions.readVersion(new ByteReader(chunk), VERSION, "window chunk");
+        long chunkSchemaVersion = reader.readVarLong();
+        if (chunkSchemaVersion != schemaVersion) {
+            throw new IllegalStateException("window chunk has schema version=%d, but the partition has version=%d"
+                    .formatted(chunkSchemaVersion, schemaVersion));
+        }
+        return reader;
+    }
+
+    private void closeChunk() {
+        if (!openChunk.isEmpty()) {
+            chunks.add(openChunk.toByteArray());
+            openChunk.clear();
+        }
+    }
+}

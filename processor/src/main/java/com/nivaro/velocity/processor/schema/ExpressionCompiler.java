@@ -1,0 +1,137 @@
+package com.nivaro.velocity.processor.schema;
+
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
+import dev.cel.bundle.Cel;
+import dev.cel.bundle.CelFactory;
+import dev.cel.checker.CelStandardDeclarations;
+import dev.cel.checker.CelStandardDeclarations.StandardFunction;
+import dev.cel.common.CelAbstractSyntaxTree;
+import dev.cel.common.CelOptions;
+import dev.cel.common.CelValidationException;
+import dev.cel.common.types.CelType;
+import dev.cel.common.types.CelTypeProvider;
+import dev.cel.common.types.SimpleType;
+import dev.cel.common.types.StructType;
+import dev.cel.parser.CelStandardMacro;
+import dev.cel.runtime.CelEvaluationException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Compiles the CEL expressions of one decision. Their cost is bounded at compile time: the text is short and there
+ * are no loops or regular expressions. Calendar functions are absent because their result depends on the JDK's time
+ * zone data, which may differ between replicas.
+ */
+final class ExpressionCompiler {
+    private static final int MAX_EXPRESSION_LENGTH = 1024;
+    private static final CelOptions OPTIONS = CelOptions.current()
+            .maxExpressionCodePointSize(MAX_EXPRESSION_LENGTH)
+            .maxParseRecursionDepth(64)
+            .enableHeterogeneousNumericComparisons(true)
+            .build();
+    private static final CelStandardDeclarations FUNCTIONS = CelStandardDeclarations.newBuilder()
+            .includeFunctions(
+                    StandardFunction.CONDITIONAL,
+                    StandardFunction.LOGICAL_NOT,
+                    StandardFunction.LOGICAL_OR,
+                    StandardFunction.LOGICAL_AND,
+                    StandardFunction.EQUALS,
+                    StandardFunction.NOT_EQUALS,
+                    StandardFunction.LESS,
+                    StandardFunction.LESS_EQUALS,
+                    StandardFunction.GREATER,
+                    StandardFunction.GREATER_EQUALS,
+                    StandardFunction.ADD,
+                    StandardFunction.SUBTRACT,
+                    StandardFunction.MULTIPLY,
+                    StandardFunction.DIVIDE,
+                    StandardFunction.MODULO,
+                    StandardFunction.NEGATE,
+                    StandardFunction.IN,
+                    StandardFunction.INDEX,
+                    StandardFunction.SIZE,
+                    StandardFunction.INT,
+                    StandardFunction.DOUBLE,
+                    StandardFunction.CONTAINS,
+                    StandardFunction.STARTS_WITH,
+                    StandardFunction.ENDS_WITH)
+            .build();
+
+    private final Cel cel;
+
+    ExpressionCompiler(List<FieldDefinition> parameters, List<FieldDefinition> fields, KeyDefinition primaryKey) {
+        Map<String, CelType> eventMembers = getMemberTypes(fields);
+        eventMembers.put(Expression.EVENT_ID, SimpleType.STRING);
+        eventMembers.put(Expression.EVENT_TIME, SimpleType.INT);
+        Map<String, CelType> aggregateMembers = new HashMap<>();
+        primaryKey.aggregates().forEach(aggregate -> aggregateMembers.put(aggregate.name(), SimpleType.INT));
+        CelType parametersType = createStruct("Parameters", getMemberTypes(parameters));
+        CelType eventType = createStruct("Event", eventMembers);
+        CelType aggregatesType = createStruct("Aggregates", aggregateMembers);
+        cel = CelFactory.plannerCelBuilder()
+                .setOptions(OPTIONS)
+                .setStandardDeclarations(FUNCTIONS)
+                .setStandardMacros(CelStandardMacro.HAS)
+                .setTypeProvider(new StructTypes(ImmutableList.of(parametersType, eventType, aggregatesType)))
+                .addVar(Expression.PARAMETERS, parametersType)
+                .addVar(Expression.EVENT, eventType)
+                .addVar(Expression.AGGREGATES, aggregatesType)
+                .addVar(Expression.NOW, SimpleType.INT)
+                .build();
+    }
+
+    Expression compileExpression(YamlValue source, FieldType resultType) {
+        try {
+            CelAbstractSyntaxTree tree = cel.compile(source.getText()).getAst();
+            CelType expectedType = toCelType(resultType);
+            if (!tree.getResultType().equals(expectedType)) {
+                throw source.createError("the expression has type %s; expected %s"
+                        .formatted(tree.getResultType().name(), expectedType.name()));
+            }
+            return new Expression(cel.createProgram(tree), toJavaClass(resultType));
+        } catch (CelValidationException exception) {
+            throw source.createError(
+                    "invalid expression: " + exception.getErrors().getFirst().getMessage());
+        } catch (CelEvaluationException exception) {
+            throw source.createError("invalid expression: " + exception.getMessage());
+        }
+    }
+
+    private static Map<String, CelType> getMemberTypes(List<FieldDefinition> fields) {
+        Map<String, CelType> members = new HashMap<>();
+        fields.forEach(field -> members.put(field.name(), toCelType(field.type())));
+        return members;
+    }
+
+    private static CelType createStruct(String name, Map<String, CelType> members) {
+        ImmutableMap<String, CelType> types = ImmutableMap.copyOf(members);
+        return StructType.create("velocity." + name, types.keySet(), member -> Optional.ofNullable(types.get(member)));
+    }
+
+    private static CelType toCelType(FieldType type) {
+        return switch (type) {
+            case STRING -> SimpleType.STRING;
+            case BOOL -> SimpleType.BOOL;
+            case INT, TIMESTAMP -> SimpleType.INT;
+        };
+    }
+
+    private static Class<?> toJavaClass(FieldType type) {
+        return switch (type) {
+            case STRING -> String.class;
+            case BOOL -> Boolean.class;
+            case INT, TIMESTAMP -> Long.class;
+        };
+    }
+
+    private record StructTypes(ImmutableList<CelType> types) implements CelTypeProvider {
+        @Override
+        public Optional<CelType> findType(String name) {
+            return types.stream().filter(type -> type.name().equals(name)).findFirst();
+        }
+    }
+}

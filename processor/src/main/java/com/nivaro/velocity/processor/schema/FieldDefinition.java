@@ -1,0 +1,38 @@
+package com.nivaro.velocity.processor.schema;
+
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A field of an event or a parameter of a decision.
+ *
+ * @param id the index in its list, which identifies it on the wire and on disk
+ * @param required whether a request must carry it
+ * @param defaultNumber the default of a field that is not a string, or 0
+ * @param defaultText the default of a string field in the {@code text} encoding
+ */
+public record FieldDefinition(
+        int id,
+        String name,
+        FieldType type,
+        boolean required,
+        boolean mutable,
+        long min,
+        long max,
+        boolean hasDefault,
+        long defaultNumber,
+        byte @Nullable [] defaultText) {
+
+    public boolean isText() {
+        return type == FieldType.STRING;
+    }
+
+    public boolean isInRange(long value) {
+        return value >= min && value <= max;
+    }
+
+    SchemaDescriptor.Field toDescriptor() {
+        return new SchemaDescriptor.Field(name, type, required, mutable);
+    }
+}

@@ -1,0 +1,10 @@
+package com.nivaro.velocity.processor.schema;
+
+/** A mistake in a schema. The message has the form {@code source:line: cause}. */
+public final class SchemaException extends IllegalArgumentException {
+    private static final long serialVersionUID = 1;
+
+    SchemaException(String sourceName, int line, String cause) {
+        super("%s:%d: %s".formatted(sourceName, line, cause));
+    }
+}

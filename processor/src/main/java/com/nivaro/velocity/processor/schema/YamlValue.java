@@ -1,0 +1,148 @@
+package com.nivaro.velocity.processor.schema;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.exceptions.Mark;
+import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+import org.snakeyaml.engine.v2.nodes.MappingNode;
+import org.snakeyaml.engine.v2.nodes.Node;
+import org.snakeyaml.engine.v2.nodes.NodeTuple;
+import org.snakeyaml.engine.v2.nodes.ScalarNode;
+import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import org.snakeyaml.engine.v2.nodes.Tag;
+
+/**
+ * A YAML node whose accessors throw {@link SchemaException} if it has another type.
+ *
+ * @param name the mapping key of the node, or that of its sequence
+ * @param line the line of that key, or of the sequence element
+ */
+record YamlValue(String sourceName, String name, int line, Node node) {
+    private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z][A-Za-z0-9_]{0,63}");
+
+    static YamlValue parse(String yamlText, String sourceName) {
+        try {
+            Node root = new Compose(LoadSettings.builder().build())
+                    .composeString(yamlText)
+                    .orElseThrow(() -> new SchemaException(sourceName, 1, "the schema is empty"));
+            return new YamlValue(sourceName, "schema", getLine(root.getStartMark()), root);
+        } catch (MarkedYamlEngineException exception) {
+            throw new SchemaException(
+                    sourceName, getLine(exception.getProblemMark()), "invalid YAML: " + exception.getProblem());
+        } catch (YamlEngineException exception) {
+            throw new SchemaException(sourceName, 1, "invalid YAML: " + exception.getMessage());
+        }
+    }
+
+    SchemaException createError(String cause) {
+        return new SchemaException(sourceName, line, name + ": " + cause);
+    }
+
+    boolean isScalar() {
+        return node instanceof ScalarNode;
+    }
+
+    /** Returns the members of a mapping in document order. Every key is an identifier. */
+    List<YamlValue> getMembers() {
+        if (!(node instanceof MappingNode mapping)) {
+            throw createError("expected a mapping");
+        }
+        Map<String, YamlValue> members = new LinkedHashMap<>();
+        for (NodeTuple tuple : mapping.getValue()) {
+            int keyLine = getLine(tuple.getKeyNode().getStartMark());
+            String key = new YamlValue(sourceName, name, keyLine, tuple.getKeyNode()).getIdentifier();
+            YamlValue member = new YamlValue(sourceName, key, keyLine, tuple.getValueNode());
+            if (members.put(key, member) != null) {
+                throw member.createError("duplicate key");
+            }
+        }
+        return List.copyOf(members.values());
+    }
+
+    /** Returns the members of the mapping under {@code key}, or none if there is no such key. */
+    List<YamlValue> getMembersOf(String key) {
+        YamlValue member = findMember(key);
+        return member == null ? List.of() : member.getMembers();
+    }
+
+    /** Returns the elements of the sequence under {@code key}, or none if there is no such key. */
+    List<YamlValue> getElementsOf(String key) {
+        YamlValue member = findMember(key);
+        if (member == null) {
+            return List.of();
+        }
+        if (!(member.node instanceof SequenceNode sequence)) {
+            throw member.createError("expected a sequence");
+        }
+        return sequence.getValue().stream()
+                .map(element -> new YamlValue(sourceName, key, getLine(element.getStartMark()), element))
+                .toList();
+    }
+
+    void requireKnownKeys(String... knownKeys) {
+        for (YamlValue member : getMembers()) {
+            if (!List.of(knownKeys).contains(member.name)) {
+                throw member.createError("unknown key; expected one of " + String.join(", ", knownKeys));
+            }
+        }
+    }
+
+    @Nullable
+    YamlValue findMember(String key) {
+        return getMembers().stream()
+                .filter(member -> member.name.equals(key))
+                .findFirst()
+                .orElse(null);
+    }
+
+    YamlValue getMember(String key) {
+        YamlValue member = findMember(key);
+        if (member == null) {
+            throw createError("missing key " + key);
+        }
+        return member;
+    }
+
+    String getText() {
+        if (!(node instanceof ScalarNode scalar) || scalar.getTag().equals(Tag.NULL)) {
+            throw createError("expected a scalar value");
+        }
+        return scalar.getValue();
+    }
+
+    String getIdentifier() {
+        String text = getText();
+        if (!IDENTIFIER.matcher(text).matches()) {
+            throw createError("'%s' is not a name: expected a letter, then at most 63 letters, digits or underscores"
+                    .formatted(text));
+        }
+        return text;
+    }
+
+    long getLong() {
+        try {
+            return Long.parseLong(getText());
+        } catch (NumberFormatException exception) {
+            throw createError("'%s' is not a 64-bit integer".formatted(getText()));
+        }
+    }
+
+    boolean getBoolean() {
+        return switch (getText()) {
+            case "true" -> true;
+            case "false" -> false;
+            default -> throw createError("'%s' is neither true nor false".formatted(getText()));
+        };
+    }
+
+    private static int getLine(Optional<Mark> mark) {
+        return mark.map(Mark::getLine).orElse(0) + 1;
+    }
+}

@@ -1,0 +1,83 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.AggregateValues;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Position;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the answers of {@code docs/protocol.md}. */
+final class Answers {
+    record Append(Position position, long asOf, @Nullable Position original, List<Object> aggregates) {}
+
+    record Outcome(
+            Position position,
+            long time,
+            String bodyHex,
+            String reason,
+            String decisionId,
+            Map<String, Object> fields) {}
+
+    record Decision(boolean replayed, Outcome outcome) {}
+
+    record Event(long time, Position position, Map<String, Object> fields) {}
+
+    private Answers() {}
+
+    static Append readAppend(ByteReader reader) {
+        Position position = Position.read(reader, 0);
+        long asOf = reader.readVarLong();
+        Position original = reader.readBoolean() ? Position.read(reader, 0) : null;
+        Append answer = new Append(position, asOf, original, readAggregates(reader));
+        reader.requireEnd();
+        return answer;
+    }
+
+    static List<Object> readAggregates(ByteReader reader) {
+        return reader.readList(AggregateValues::read);
+    }
+
+    static Decision readDecision(ByteReader reader, StreamDefinition stream) {
+        Decision answer = new Decision(reader.readBoolean(), readOutcome(reader, stream));
+        reader.requireEnd();
+        return answer;
+    }
+
+    static Outcome readOutcome(ByteReader reader, StreamDefinition stream) {
+        Position position = Position.read(reader, 0);
+        long time = reader.readVarLong();
+        String bodyHex = HexFormat.of().formatHex(reader.readBytes(reader.readInt()));
+        boolean approved = reader.readBoolean();
+        String reason = reader.readString();
+        assertThat(approved).isEqualTo(reason.isEmpty());
+        String decisionId = HexFormat.of().formatHex(reader.readBytes(16));
+        ByteReader fields = new ByteReader(reader.readBytes(reader.readInt()));
+        return new Outcome(position, time, bodyHex, reason, decisionId, readFields(fields, stream));
+    }
+
+    static @Nullable Event readEvent(ByteReader reader, StreamDefinition stream) {
+        return reader.readBoolean()
+                ? new Event(reader.readVarLong(), Position.read(reader, 0), readFields(reader, stream))
+                : null;
+    }
+
+    private static Map<String, Object> readFields(ByteReader reader, StreamDefinition stream) {
+        Map<String, Object> fields = new HashMap<>();
+        int previousId = -1;
+        while (reader.hasRemaining()) {
+            int header = reader.readVarInt();
+            assertThat(header / 2).isGreaterThan(previousId);
+            previousId = header / 2;
+            Object value = header % 2 == 1 ? PackedText.read(reader) : Long.valueOf(reader.readSignedVarLong());
+            fields.put(stream.fields().get(previousId).name(), value);
+        }
+        return fields;
+    }
+}

@@ -1,0 +1,95 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.DecisionDefinition;
+import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.PackedText;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes request bodies by name, without validating them. */
+record Requests(Schema schema, int streamId) {
+    static Schema loadExampleSchema() {
+        try {
+            return Schema.parse(Files.readString(Path.of("../examples/payments.yaml")), "payments.yaml");
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    static ByteWriter writeText(ByteWriter writer, String text) {
+        PackedText.write(writer, text);
+        return writer;
+    }
+
+    StreamDefinition getStream() {
+        return schema.getStreams().get(streamId);
+    }
+
+    byte[] encodeAppend(String id, String key, @Nullable Long time, Map<String, ?> fields) {
+        ByteWriter body = new ByteWriter().writeVarLong(streamId).writeBoolean(time != null);
+        writeText(writeText(body, id), key);
+        if (time != null) {
+            body.writeVarLong(time);
+        }
+        return writeFields(body, getStream().fields(), fields).toByteArray();
+    }
+
+    byte[] encodeDecision(String name, String idempotencyKey, String key, String eventId, Map<String, ?> parameters) {
+        int decisionId = getStream().decisions().stream()
+                .map(DecisionDefinition::name)
+                .toList()
+                .indexOf(name);
+        ByteWriter body = new ByteWriter().writeVarLong(streamId).writeVarLong(decisionId);
+        writeText(writeText(writeText(body, idempotencyKey), key).writeBoolean(true), eventId);
+        return writeFields(body, getStream().decisions().get(decisionId).parameters(), parameters)
+                .toByteArray();
+    }
+
+    byte[] encodeAggregatesRead(int keyIndex, String key, boolean listsSources) {
+        return writeText(
+                        new ByteWriter()
+                                .writeVarLong(streamId)
+                                .writeVarLong(keyIndex)
+                                .writeBoolean(listsSources),
+                        key)
+                .toByteArray();
+    }
+
+    byte[] encodeEventRead(String id, String key) {
+        return writeText(writeText(new ByteWriter().writeVarLong(streamId), id), key)
+                .toByteArray();
+    }
+
+    byte[] encodeFeedRead(long skipCount, int limit) {
+        return new ByteWriter()
+                .writeVarLong(streamId)
+                .writeVarLong(skipCount)
+                .writeVarLong(limit)
+                .toByteArray();
+    }
+
+    static byte[] encodeText(String text) {
+        return writeText(new ByteWriter(), text).toByteArray();
+    }
+
+    private static ByteWriter writeFields(ByteWriter writer, List<FieldDefinition> fields, Map<String, ?> values) {
+        for (FieldDefinition field : fields) {
+            Object value = values.get(field.name());
+            if (value instanceof String text) {
+                writeText(writer.writeVarLong(field.id() * 2L + 1), text);
+            } else if (value != null) {
+                long number = value instanceof Boolean flag ? (flag ? 1 : 0) : ((Number) value).longValue();
+                writer.writeVarLong(field.id() * 2L).writeSignedVarLong(number);
+            }
+        }
+        return writer;
+    }
+}

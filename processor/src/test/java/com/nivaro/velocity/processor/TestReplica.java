@@ -1,0 +1,152 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One replica with an in-memory log and checkpoint storage, driven as the engine drives it. */
+final class TestReplica implements AutoCloseable {
+    static final long EPOCH = 3;
+
+    /** The bytes of an answer, or a refusal. */
+    record Result(byte[] answer, @Nullable VelocityException refusal) {
+        ByteReader openAnswer() {
+            if (refusal != null) {
+                throw refusal;
+            }
+            return new ByteReader(answer);
+        }
+    }
+
+    private record Segment(List<byte[]> chunks, long expiryTime) {}
+
+    private final Schema schema;
+    private final int partition;
+    private final int partitionCount;
+    private final Map<String, byte[]> storedRecords = new HashMap<>();
+    private final List<Segment> segments = new ArrayList<>();
+    private final List<byte[]> log = new ArrayList<>();
+    private byte @Nullable [] metadata;
+    private int checkpointIndex;
+    private @Nullable CheckpointCut openCut;
+    private int openCutIndex;
+    private PartitionState state;
+
+    TestReplica(Schema schema, int partition, int partitionCount, long hashSeed) {
+        this.schema = schema;
+        this.partition = partition;
+        this.partitionCount = partitionCount;
+        state = new PartitionState(schema, partition, partitionCount, hashSeed, null);
+    }
+
+    static ByteWriter beginEntry(long time) {
+        return new ByteWriter().writeByte(0).writeLong(time);
+    }
+
+    PartitionState getState() {
+        return state;
+    }
+
+    /** Logs and applies one request; a refusal is thrown. */
+    ByteReader executeWrite(FrameType type, byte[] body, long time) {
+        ByteWriter entry = beginEntry(time);
+        writeCommand(state.prepareWrite(type, new ByteReader(body)), time, entry);
+        List<Result> results = applyAsOwner(entry);
+        assertThat(results).hasSize(1);
+        return results.getFirst().openAnswer();
+    }
+
+    void writeCommand(PreparedWrite write, long time, ByteWriter entry) {
+        write.writeCommand(findRecords(write.getRecordKeys()), time, entry);
+    }
+
+    ByteReader executeRead(FrameType type, byte[] body, long asOf) {
+        PreparedRead read = state.prepareRead(type, new ByteReader(body));
+        ByteWriter answer = new ByteWriter();
+        read.writeAnswer(findRecords(read.getRecordKeys()), asOf, answer);
+        return new ByteReader(answer.toByteArray());
+    }
+
+    List<Result> applyAsOwner(ByteWriter entry) {
+        List<Result> results = new ArrayList<>();
+        ByteWriter answer = new ByteWriter();
+        applyEntry(entry, new AnswerSink() {
+            @Override
+            public ByteWriter beginAnswer() {
+                answer.clear();
+                return answer;
+            }
+
+            @Override
+            public void endAnswer() {
+                results.add(new Result(answer.toByteArray(), null));
+            }
+
+            @Override
+            public void refuse(ErrorCode code, String message) {
+                results.add(new Result(new byte[0], new VelocityException(code, message)));
+            }
+        });
+        return results;
+    }
+
+    void applyEntry(ByteWriter entry, @Nullable AnswerSink sink) {
+        log.add(entry.toByteArray());
+        state.applyEntry(EPOCH, log.getLast(), 1, sink);
+    }
+
+    /** Begins a checkpoint, or completes the one that has begun. */
+    void advanceCheckpoint() {
+        if (openCut == null) {
+            openCut = state.beginCheckpoint();
+            openCutIndex = log.size();
+            return;
+        }
+        CheckpointCut cut = openCut;
+        for (RecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
+            storedRecords.put(HexFormat.of().formatHex(cursor.getKey()), cursor.getValue());
+        }
+        segments.add(new Segment(cut.windowChunks(), cut.windowExpiryTime()));
+        segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
+        metadata = cut.metadata();
+        checkpointIndex = openCutIndex;
+        openCut = null;
+        state.completeCheckpoint();
+    }
+
+    /** Discards the memory, restores the last completed checkpoint and applies the log after it. */
+    void restartReplica(long hashSeed) {
+        state.close();
+        openCut = null;
+        state = new PartitionState(schema, partition, partitionCount, hashSeed, metadata);
+        segments.forEach(segment -> segment.chunks().forEach(state::replayWindowChunk));
+        log.subList(checkpointIndex, log.size()).forEach(payload -> state.applyEntry(EPOCH, payload, 1, null));
+    }
+
+    @Override
+    public void close() {
+        state.close();
+    }
+
+    private byte[][] findRecords(byte[][] keys) {
+        byte[][] values = new byte[keys.length][];
+        for (int index = 0; index < keys.length; index++) {
+            byte[] recent = state.findRecentRecord(keys[index]);
+            values[index] =
+                    recent != null ? recent : storedRecords.get(HexFormat.of().formatHex(keys[index]));
+        }
+        return values;
+    }
+}
