@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Set;
 
 /** File access that bypasses the page cache where the file system permits it. */
-final class DirectFiles {
+public final class DirectFiles {
     /** The alignment of every buffer, file offset and length. */
     static final int BLOCK_BYTES = 4096;
 
@@ -52,7 +52,7 @@ final class DirectFiles {
     }
 
     /** Makes a file's content, or a directory's entries, durable. */
-    static void syncPath(Path path) throws IOException {
+    public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
         }

@@ -89,7 +89,7 @@ final class GroupWriter implements AutoCloseable {
 
     // If no segment is ready, the current one grows: such writes are slower, but none waits for zero-filling.
     private void switchSegment() throws IOException {
-        ReadySegment next = segments.pollReadySegment();
+        ReadySegment next = segments.takeReadySegment();
         if (next != null) {
             channel.close();
             segment = next.segment();

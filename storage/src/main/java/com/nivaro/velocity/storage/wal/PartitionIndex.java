@@ -49,9 +49,11 @@ final class PartitionIndex {
             case WalRecord.END_POSITION -> {
                 return moveEnd(record.index(), record.epoch());
             }
-            case WalRecord.HARD_STATE -> hardState = record.payload();
+            case WalRecord.HARD_STATE -> {
+                hardState = record.payload();
+                lost = false;
+            }
             case WalRecord.LOST -> lost = true;
-            case WalRecord.RESTORED -> lost = false;
             default ->
                 throw new IllegalStateException(
                         "the write-ahead log has a record of unknown type %d".formatted(record.type()));
@@ -72,7 +74,9 @@ final class PartitionIndex {
     synchronized void addPreamble(List<WalRecord> records) {
         records.add(WalRecord.createEndPosition(partition, epochs.getLastIndex(), epochs.getLastEpoch()));
         records.add(WalRecord.createHardState(partition, hardState));
-        records.add(WalRecord.createLossFlag(partition, lost));
+        if (lost) {
+            records.add(WalRecord.createLossFlag(partition));
+        }
     }
 
     synchronized List<Location> findLocations(long fromIndex, int maxPayloadBytes) {

@@ -18,8 +18,6 @@ final class PartitionLog implements LogStorage {
     /** Unlike {@link #index}, this includes the writes that are not durable yet. */
     private final EpochHistory epochs;
 
-    private boolean lost;
-
     PartitionLog(
             int partition,
             PartitionIndex index,
@@ -34,7 +32,6 @@ final class PartitionLog implements LogStorage {
         this.reader = reader;
         this.shardExecutor = shardExecutor;
         epochs = index.copyEpochs();
-        lost = index.isLost();
     }
 
     @Override
@@ -61,10 +58,6 @@ final class PartitionLog implements LogStorage {
     @Override
     public void setVerified(boolean verified) {
         marker.setVerified(partition, verified);
-        if (verified && lost) {
-            lost = false;
-            shard.addRecord(WalRecord.createLossFlag(partition, false));
-        }
     }
 
     @Override

@@ -11,6 +11,7 @@ import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class SegmentManager {
     private static final Logger LOGGER = LoggerFactory.getLogger(SegmentManager.class);
     private static final int READY_SEGMENT_COUNT = 2;
+
+    private static final long MIN_GROWTH_SPACE_BYTES = 16 << 20;
+    private static final long DISK_FULL_POLL_NANOS = 10_000_000;
 
     /** The log takes at most the reciprocal of this of the space that is available to it. */
     private static final int DISK_SHARE_DIVISOR = 4;
@@ -37,6 +41,8 @@ final class SegmentManager {
     private final BlockingQueue<ReadySegment> readySegments = new ArrayBlockingQueue<>(READY_SEGMENT_COUNT);
     private volatile long sizeLimitBytes;
     private volatile long spareBytes;
+    private volatile boolean diskFull;
+    private volatile boolean closing;
     private boolean preparationFailing;
 
     SegmentManager(WalOptions options, SegmentPool pool, List<Segment> segments, Collection<PartitionIndex> indexes)
@@ -56,9 +62,17 @@ final class SegmentManager {
                 segment, DirectFiles.openDirect(segment.path(), StandardOpenOption.WRITE, StandardOpenOption.DSYNC));
     }
 
+    /** Returns null if none is ready but the disk has room for the current one to grow. Waits while it has none. */
     @Nullable
-    ReadySegment pollReadySegment() {
+    ReadySegment takeReadySegment() {
+        while (readySegments.isEmpty() && diskFull && !closing) {
+            LockSupport.parkNanos(DISK_FULL_POLL_NANOS);
+        }
         return readySegments.poll();
+    }
+
+    void beginClosing() {
+        closing = true;
     }
 
     boolean hasReadySegment() {
@@ -99,10 +113,11 @@ final class SegmentManager {
     }
 
     void maintainSegments() throws IOException {
-        sizeLimitBytes =
-                Math.min(options.sizeLimitBytes(), (fileStore.getUsableSpace() + getDiskBytes()) / DISK_SHARE_DIVISOR);
+        long usableBytes = fileStore.getUsableSpace();
+        diskFull = usableBytes < MIN_GROWTH_SPACE_BYTES;
+        sizeLimitBytes = Math.min(options.sizeLimitBytes(), (usableBytes + getDiskBytes()) / DISK_SHARE_DIVISOR);
         releaseSegments();
-        if (readySegments.remainingCapacity() > 0) {
+        if (readySegments.remainingCapacity() > 0 && pool.canPrepareSegment(usableBytes - MIN_GROWTH_SPACE_BYTES)) {
             addReadySegment();
         }
         pool.trimFreeFiles(Math.min(sizeLimitBytes / 2, sizeLimitBytes - getBytesFrom(0)));

@@ -72,6 +72,11 @@ final class SegmentPool {
         return segment;
     }
 
+    boolean canPrepareSegment(long availableBytes) {
+        return availableBytes + getFreeBytes() >= nextSizeBytes
+                || freeFiles.stream().anyMatch(file -> file.sizeBytes() >= nextSizeBytes);
+    }
+
     void recycleSegment(Segment segment) throws IOException {
         Path freePath = segment.path().resolveSibling(segment.path().getFileName() + FREE_SUFFIX);
         Files.move(segment.path(), freePath, StandardCopyOption.ATOMIC_MOVE);

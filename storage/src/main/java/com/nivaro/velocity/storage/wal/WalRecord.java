@@ -20,10 +20,8 @@ record WalRecord(byte type, int partition, long index, long epoch, long previous
 
     static final byte HARD_STATE = 3;
 
-    /** Acknowledged writes may be missing, until a {@link #RESTORED} record follows. */
+    /** Acknowledged writes may be missing, which the next {@link #HARD_STATE} will remember. */
     static final byte LOST = 4;
-
-    static final byte RESTORED = 5;
 
     static final int HEADER_BYTES = 37;
 
@@ -37,8 +35,8 @@ record WalRecord(byte type, int partition, long index, long epoch, long previous
         return new WalRecord(HARD_STATE, partition, 0, 0, 0, hardState);
     }
 
-    static WalRecord createLossFlag(int partition, boolean lost) {
-        return new WalRecord(lost ? LOST : RESTORED, partition, 0, 0, 0, NO_PAYLOAD);
+    static WalRecord createLossFlag(int partition) {
+        return new WalRecord(LOST, partition, 0, 0, 0, NO_PAYLOAD);
     }
 
     /** Reads the record at the position of {@code source}, or returns null if it is damaged. */

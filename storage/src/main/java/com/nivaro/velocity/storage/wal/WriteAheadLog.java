@@ -107,6 +107,7 @@ public final class WriteAheadLog implements AutoCloseable {
     @Override
     public void close() throws IOException {
         closed = true;
+        segments.beginClosing();
         commitLoop.requestStop();
         writerThread.close();
         maintenanceThread.close();

@@ -97,6 +97,7 @@ final class WalFixture implements AutoCloseable {
 
     void verifyAll() {
         logs.forEach(partitionLog -> partitionLog.setVerified(true));
+        logs.forEach(partitionLog -> partitionLog.saveHardState(new byte[0]));
         commit();
     }
 

@@ -147,7 +147,7 @@ final class WriteAheadLogTest {
     }
 
     @Test
-    void staysLostUntilVerifiedWhenValidDataFollowsDamage() throws IOException {
+    void staysLostUntilHardStateIsSavedWhenValidDataFollowsDamage() throws IOException {
         wal.appendEntries(0, 1, 9, 1);
         wal.close();
         Files.delete(wal.markerPath);
