@@ -26,6 +26,10 @@ public final class RecordCursor {
         references = RecordSorter.sortRecords(arena);
     }
 
+    public int getRecordCount() {
+        return references.length;
+    }
+
     /** Moves to the next record, or returns false after the last. */
     public boolean moveToNext() {
         generation.requireOpen();

@@ -1,0 +1,124 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The sending end of checkpoint transfers for one partition. Thread-safe. */
+final class CheckpointSender {
+    /** How long the snapshot of a failed transfer is kept, so that compaction does not undo the receiver's progress. */
+    private static final Duration PIN_DURATION = Duration.ofMinutes(2);
+
+    private final Pacer pacer;
+    private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
+
+    /** A directory of hard links to the files of the checkpoint at log index {@code index}. */
+    record Snapshot(Path directory, long index) {}
+
+    interface SnapshotFactory {
+        /** Returns null if there is no checkpoint at or after {@code minimumIndex}. */
+        @Nullable
+        Snapshot createSnapshot(long minimumIndex) throws IOException;
+    }
+
+    private record Pin(Snapshot snapshot, long startNanos) {}
+
+    CheckpointSender(Pacer pacer) {
+        this.pacer = pacer;
+    }
+
+    /** Returns false if the receiver found the files damaged. */
+    boolean sendSnapshot(InputStream input, OutputStream output, SnapshotFactory factory) throws IOException {
+        var stream = new TransferStream(input, output);
+        Snapshot snapshot = acquireSnapshot(receiveMinimumIndex(stream), factory);
+        if (snapshot == null) {
+            stream.sendMessage(encodeListing(List.of()));
+            return true;
+        }
+        boolean isIntact;
+        try {
+            List<TransferFile> files = TransferFile.listFiles(snapshot.directory);
+            stream.sendMessage(encodeListing(files));
+            for (TransferFile file : files) {
+                sendFile(stream, snapshot.directory, file);
+            }
+            isIntact = stream.receiveBoolean();
+        } catch (IOException failure) {
+            deleteSnapshot(pin.getAndSet(new Pin(snapshot, System.nanoTime())));
+            throw failure;
+        }
+        Directories.deleteRecursively(snapshot.directory);
+        return isIntact;
+    }
+
+    void deleteExpiredSnapshot() throws IOException {
+        Pin current = pin.get();
+        if (current != null
+                && System.nanoTime() - current.startNanos > PIN_DURATION.toNanos()
+                && pin.compareAndSet(current, null)) {
+            deleteSnapshot(current);
+        }
+    }
+
+    private @Nullable Snapshot acquireSnapshot(long minimumIndex, SnapshotFactory factory) throws IOException {
+        deleteExpiredSnapshot();
+        Pin previous = pin.getAndSet(null);
+        if (previous != null && previous.snapshot.index >= minimumIndex) {
+            return previous.snapshot;
+        }
+        deleteSnapshot(previous);
+        return factory.createSnapshot(minimumIndex);
+    }
+
+    private void sendFile(TransferStream stream, Path directory, TransferFile file) throws IOException {
+        try (var content = new RandomAccessFile(directory.resolve(file.name()).toFile(), "r")) {
+            boolean isPresent = true;
+            for (long offset = 0; offset < file.byteCount(); offset += TransferStream.BLOCK_BYTES) {
+                byte[] block = file.readBlock(content, offset);
+                if (isPresent) {
+                    stream.sendMessage(new ByteWriter()
+                            .writeLong(TransferFile.hashBlock(block))
+                            .toByteArray());
+                    isPresent = stream.receiveBoolean();
+                }
+                if (!isPresent) {
+                    pacer.acquireBytes(block.length);
+                    stream.sendMessage(block);
+                }
+            }
+        }
+    }
+
+    private static long receiveMinimumIndex(TransferStream stream) throws IOException {
+        var request = new ByteReader(stream.receiveMessage());
+        try {
+            int version = request.readByte();
+            if (version != TransferStream.VERSION) {
+                throw new IOException(
+                        "transfer request has version=%d, expected %d".formatted(version, TransferStream.VERSION));
+            }
+            return request.readVarLong();
+        } catch (MalformedDataException cause) {
+            throw new IOException("malformed transfer request: " + cause.getMessage(), cause);
+        }
+    }
+
+    private static byte[] encodeListing(List<TransferFile> files) {
+        return new ByteWriter().writeList(files, TransferFile::writeTo).toByteArray();
+    }
+
+    private static void deleteSnapshot(@Nullable Pin released) throws IOException {
+        if (released != null) {
+            Directories.deleteRecursively(released.snapshot.directory);
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The partition stores of one node and the resources that they share. Different partitions may open in parallel. */
+public final class CheckpointStorage implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStorage.class);
+
+    private final Path directory;
+    private final RocksResources rocksResources;
+    private final Pacer writePacer;
+    private final Pacer transferPacer;
+    private final Queue<PartitionStore> stores = new ConcurrentLinkedQueue<>();
+
+    /** Creates {@code directory} if it is absent. */
+    public CheckpointStorage(Path directory, CheckpointOptions options) throws IOException {
+        this.directory = Files.createDirectories(directory.toAbsolutePath());
+        Directories.syncDirectory(this.directory.resolve(".."));
+        rocksResources = new RocksResources(options);
+        writePacer = new Pacer(options.writeBytesPerSecond());
+        transferPacer = new Pacer(options.transferBytesPerSecond());
+    }
+
+    /**
+     * Opens or creates the store of a partition. A damaged one is set aside, in case no replica has a better copy, and
+     * replaced by an empty one that reports {@link PartitionStore#wasDamaged}.
+     */
+    public PartitionStore openPartition(int partition) throws IOException {
+        var paths = new PartitionPaths(directory.resolve("partition-" + partition));
+        PartitionStore store;
+        try {
+            store = openStore(partition, paths, false);
+        } catch (DamagedStoreException damage) {
+            LOGGER.error("Partition {} restarts empty; its files move to {}", partition, paths.getQuarantine(), damage);
+            Directories.deleteRecursively(paths.getQuarantine());
+            Directories.renameDurably(paths.root(), paths.getQuarantine());
+            store = openStore(partition, paths, true);
+        }
+        stores.add(store);
+        return store;
+    }
+
+    /** Closes every partition store too, after its current checkpoint and lookups. */
+    @Override
+    public void close() {
+        stores.forEach(PartitionStore::close);
+        rocksResources.close();
+    }
+
+    private PartitionStore openStore(int partition, PartitionPaths paths, boolean wasDamaged) throws IOException {
+        if (!Files.exists(paths.root())) {
+            // A partition directory never exists without a manifest, so a missing manifest is damage.
+            Path temporaryDirectory = Files.createDirectories(paths.getTemporaryRoot());
+            Manifest.createEmpty(partition).writeTo(temporaryDirectory, writePacer);
+            Directories.renameDurably(temporaryDirectory, paths.root());
+        }
+        return new PartitionStore(partition, paths, rocksResources.getOptions(), writePacer, transferPacer, wasDamaged);
+    }
+}

@@ -1,0 +1,98 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.protocol.LittleEndian;
+import java.io.BufferedInputStream;
+import java.io.EOFException;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/**
+ * An immutable file of byte arrays: the container of manifests, window segments and key filters. Each chunk is an i32
+ * length, the bytes, and the CRC-32C of all lengths and bytes so far. A length of -1 without bytes ends the file.
+ */
+final class ChunkFile {
+    private static final int END_LENGTH = -1;
+
+    private ChunkFile() {}
+
+    /** Creates or replaces the file and syncs it, but not its directory. */
+    static void writeChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
+        // Truncating in place would also change a hard link that a transfer is reading.
+        Files.deleteIfExists(path);
+        try (var output = new FileOutputStream(path.toFile())) {
+            var checksum = new CRC32C();
+            long unsyncedBytes = 0;
+            for (byte[] chunk : chunks) {
+                writeLength(output, chunk.length, checksum);
+                for (int offset = 0; offset < chunk.length; offset += Pacer.STEP_BYTES) {
+                    if (unsyncedBytes >= Pacer.STEP_BYTES * 3 / 4) {
+                        output.getChannel().force(false);
+                        unsyncedBytes = 0;
+                    }
+                    int length = Math.min(Pacer.STEP_BYTES, chunk.length - offset);
+                    pacer.acquireBytes(length);
+                    output.write(chunk, offset, length);
+                    unsyncedBytes += length;
+                }
+                checksum.update(chunk);
+                output.write(encodeInt((int) checksum.getValue()));
+            }
+            writeLength(output, END_LENGTH, checksum);
+            output.write(encodeInt((int) checksum.getValue()));
+            output.getChannel().force(false);
+        }
+    }
+
+    /** Passes each chunk to {@code consumer} after verifying it. */
+    static void readChunks(Path path, Consumer<byte[]> consumer) throws IOException {
+        try (var input = new BufferedInputStream(Files.newInputStream(path))) {
+            long fileBytes = Files.size(path);
+            var checksum = new CRC32C();
+            while (true) {
+                byte[] lengthBytes = readBytes(input, Integer.BYTES);
+                int length = LittleEndian.getInt(lengthBytes, 0);
+                if (length < END_LENGTH || length > fileBytes) {
+                    throw new DamagedStoreException("%s has a chunk of length=%d".formatted(path, length));
+                }
+                byte[] chunk = readBytes(input, Math.max(0, length));
+                checksum.update(lengthBytes);
+                checksum.update(chunk);
+                if (LittleEndian.getInt(readBytes(input, Integer.BYTES), 0) != (int) checksum.getValue()) {
+                    throw new DamagedStoreException(path + " fails its checksum");
+                }
+                if (length == END_LENGTH) {
+                    return;
+                }
+                consumer.accept(chunk);
+            }
+        } catch (NoSuchFileException | EOFException cause) {
+            throw new DamagedStoreException(path + " is missing or truncated", cause);
+        }
+    }
+
+    private static void writeLength(FileOutputStream output, int length, CRC32C checksum) throws IOException {
+        byte[] bytes = encodeInt(length);
+        checksum.update(bytes);
+        output.write(bytes);
+    }
+
+    private static byte[] encodeInt(int value) {
+        byte[] bytes = new byte[Integer.BYTES];
+        LittleEndian.putInt(bytes, 0, value);
+        return bytes;
+    }
+
+    private static byte[] readBytes(InputStream input, int length) throws IOException {
+        byte[] bytes = new byte[length];
+        if (input.readNBytes(bytes, 0, length) < length) {
+            throw new EOFException();
+        }
+        return bytes;
+    }
+}

@@ -1,0 +1,49 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Directory operations that {@link Files} lacks. */
+final class Directories {
+    private Directories() {}
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (FileChannel channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    /** Renames {@code source} to its sibling {@code target} atomically and durably. */
+    static void renameDurably(Path source, Path target) throws IOException {
+        Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        syncDirectory(target.resolveSibling("."));
+    }
+
+    static List<Path> listChildren(Path directory) throws IOException {
+        try (Stream<Path> children = Files.list(directory)) {
+            return children.sorted().toList();
+        }
+    }
+
+    static void deleteRecursively(Path path) throws IOException {
+        if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+            deleteChildrenExcept(path, Set.of());
+        }
+        Files.deleteIfExists(path);
+    }
+
+    static void deleteChildrenExcept(Path directory, Set<String> retainedNames) throws IOException {
+        for (Path child : listChildren(directory)) {
+            if (!retainedNames.contains(child.getFileName().toString())) {
+                deleteRecursively(child);
+            }
+        }
+    }
+}

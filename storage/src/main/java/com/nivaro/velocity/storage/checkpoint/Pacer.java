@@ -1,0 +1,34 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import java.io.InterruptedIOException;
+import java.time.Duration;
+
+/** Limits the combined byte rate of its callers. Idle time earns at most one step of credit. Thread-safe. */
+final class Pacer {
+    /** Background writers sync and pace after this many bytes, which keeps the WAL's fsync fast. */
+    static final int STEP_BYTES = 1 << 20;
+
+    private final double nanosPerByte;
+    private long nextNanos = System.nanoTime();
+
+    Pacer(long bytesPerSecond) {
+        nanosPerByte = 1e9 / bytesPerSecond;
+    }
+
+    /** Waits until the bytes of earlier calls have used up their time, and charges {@code byteCount} to later ones. */
+    void acquireBytes(long byteCount) throws InterruptedIOException {
+        try {
+            Thread.sleep(Duration.ofNanos(reserveBytes(byteCount)));
+        } catch (InterruptedException interruption) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while pacing byteCount=" + byteCount);
+        }
+    }
+
+    private synchronized long reserveBytes(long byteCount) {
+        long nowNanos = System.nanoTime();
+        long delayNanos = Math.max(0, nextNanos - nowNanos);
+        nextNanos = nowNanos + delayNanos + (long) (byteCount * nanosPerByte);
+        return delayNanos;
+    }
+}

@@ -1,0 +1,40 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Set;
+
+/** The layout of one partition's directory, as given in {@code docs/storage.md}. */
+record PartitionPaths(Path root) {
+    private static final String INCOMING_NAME = "incoming";
+
+    Path getStore(Manifest manifest) {
+        return root.resolve(manifest.getStoreName());
+    }
+
+    Path getIncoming() {
+        return root.resolve(INCOMING_NAME);
+    }
+
+    Path createOutgoing() throws IOException {
+        return Files.createTempDirectory(root, "outgoing-");
+    }
+
+    Path getDamageMarker() {
+        return root.resolve("damaged");
+    }
+
+    Path getQuarantine() {
+        return root.resolveSibling(root.getFileName() + ".damaged");
+    }
+
+    Path getTemporaryRoot() {
+        return root.resolveSibling(root.getFileName() + ".tmp");
+    }
+
+    /** Deletes what an earlier process left behind, except for the files of an interrupted incoming transfer. */
+    void deleteObsoleteFiles(Manifest manifest) throws IOException {
+        Directories.deleteChildrenExcept(root, Set.of(Manifest.FILE_NAME, manifest.getStoreName(), INCOMING_NAME));
+    }
+}

@@ -1,0 +1,301 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.raft.LogPoint;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Options;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The durable state of one partition as of its last checkpoint. Thread-safe. Calls block, except where noted.
+ *
+ * <p>{@link DiskFullException} means that the call may be repeated. {@link DamagedStoreException} means that the next
+ * open resets the partition. After any other {@link IOException} of {@link #writeCheckpoint}, such as a failed fsync,
+ * the process must stop.
+ */
+public final class PartitionStore implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionStore.class);
+
+    private final PartitionPaths paths;
+    private final Options rocksOptions;
+    private final Pacer writePacer;
+    private final boolean wasDamaged;
+    private final CheckpointSender sender;
+    private final CheckpointReceiver receiver;
+
+    /** Serializes everything that reads or changes the set of files. Lookups do not take it. */
+    private final Lock updateLock = new ReentrantLock();
+    /** Keeps {@link #store} open during lookups. It is held exclusively only to assign that field. */
+    private final ReadWriteLock storeLock = new ReentrantReadWriteLock();
+
+    private @Nullable StoreDirectory store;
+    private volatile Manifest manifest;
+    /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
+    private boolean isManifestDurable = true;
+
+    private interface StoreAction<T extends @Nullable Object> {
+        T applyTo(StoreDirectory store) throws IOException;
+    }
+
+    PartitionStore(
+            int partition,
+            PartitionPaths paths,
+            Options rocksOptions,
+            Pacer writePacer,
+            Pacer transferPacer,
+            boolean wasDamaged)
+            throws IOException {
+        this.paths = paths;
+        this.rocksOptions = rocksOptions;
+        this.writePacer = writePacer;
+        this.wasDamaged = wasDamaged;
+        if (Files.exists(paths.getDamageMarker())) {
+            throw new DamagedStoreException(paths.getDamageMarker() + " records damage that an earlier process found");
+        }
+        manifest = Manifest.readFrom(paths.root(), partition);
+        // A killed process may have renamed the manifest without syncing the directory.
+        Directories.syncDirectory(paths.root());
+        paths.deleteObsoleteFiles(manifest);
+        sender = new CheckpointSender(transferPacer);
+        receiver = new CheckpointReceiver(paths.getIncoming(), transferPacer);
+        store = StoreDirectory.openDirectory(paths.getStore(manifest), manifest, rocksOptions, writePacer);
+    }
+
+    /** Returns whether opening found damage and reset the partition to empty. */
+    public boolean wasDamaged() {
+        return wasDamaged;
+    }
+
+    /** Returns the last checkpoint, or null if there is none. Does not block. */
+    public @Nullable StoredCheckpoint getCheckpoint() {
+        return manifest.checkpoint();
+    }
+
+    /** Passes the chunks of all unexpired window segments to {@code consumer}, oldest first. */
+    public void replayWindowChunks(Consumer<byte[]> consumer) throws IOException {
+        callWithLock(updateLock, current -> {
+            current.replayWindowChunks(manifest, consumer);
+            return true;
+        });
+    }
+
+    /**
+     * Returns false only if no checkpoint has stored {@code key}; about 1% of absent keys return true. Does not block
+     * or read the disk, so a shard thread may call it.
+     */
+    public boolean mayContain(byte[] key) {
+        if (!storeLock.readLock().tryLock()) {
+            return true;
+        }
+        try {
+            return store == null || store.mayContain(key);
+        } finally {
+            storeLock.readLock().unlock();
+        }
+    }
+
+    /** Returns the value of each key, or null where it is absent. Never waits for a checkpoint or a transfer. */
+    public List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
+        return callWithLock(storeLock.readLock(), current -> current.readRecords(keys));
+    }
+
+    /**
+     * Adds {@code cut}, which holds the changes since the previous checkpoint, atomically and durably. Does nothing if
+     * the store is already at or beyond {@code point}, as it is after a newer checkpoint was received.
+     */
+    public void writeCheckpoint(LogPoint point, CheckpointCut cut) throws IOException {
+        callWithLock(updateLock, current -> {
+            completeCheckpoint(current);
+            if (point.index() > manifest.getIndex()) {
+                commitManifest(current.prepareCheckpoint(manifest, point, cut));
+                completeCheckpoint(current);
+            }
+            return true;
+        });
+        sender.deleteExpiredSnapshot();
+        receiver.deleteExpiredFiles();
+    }
+
+    /** Serves one {@link #receiveCheckpoint} call of another replica. The caller sets timeouts and closes the streams. */
+    public void sendCheckpoint(InputStream input, OutputStream output) throws IOException {
+        if (!sender.sendSnapshot(input, output, this::createSnapshot)) {
+            callWithLock(updateLock, current -> {
+                current.verifyChecksums(manifest);
+                return true;
+            });
+        }
+    }
+
+    /**
+     * Replaces this store, atomically and durably, with the checkpoint of the replica that runs {@link
+     * #sendCheckpoint}. After an exception the store is unchanged, and the next call reuses the bytes received so far.
+     *
+     * @return the new checkpoint, or null if the sender has none at or after both {@code minimumIndex} and this store's
+     */
+    public @Nullable StoredCheckpoint receiveCheckpoint(InputStream input, OutputStream output, long minimumIndex)
+            throws IOException {
+        long requiredIndex = Math.max(Math.max(0, minimumIndex), manifest.getIndex());
+        boolean isInstalled =
+                receiver.receiveSnapshot(input, output, requiredIndex, () -> installIncoming(requiredIndex));
+        return isInstalled ? getCheckpoint() : null;
+    }
+
+    @Override
+    public void close() {
+        updateLock.lock();
+        try {
+            replaceStore(null);
+        } finally {
+            updateLock.unlock();
+        }
+    }
+
+    /** Returns the value of a numeric RocksDB property. */
+    long getDatabaseProperty(String name) throws IOException {
+        return callWithLock(
+                storeLock.readLock(), current -> current.getDatabase().getProperty(name));
+    }
+
+    private CheckpointSender.@Nullable Snapshot createSnapshot(long minimumIndex) throws IOException {
+        return this.<CheckpointSender.@Nullable Snapshot>callWithLock(updateLock, current -> {
+            if (manifest.checkpoint() == null || manifest.getIndex() < minimumIndex) {
+                return null;
+            }
+            completeCheckpoint(current);
+            Path directory = paths.createOutgoing();
+            try {
+                current.linkFiles(manifest, directory);
+                manifest.writeTo(directory, writePacer);
+            } catch (IOException failure) {
+                Directories.deleteRecursively(directory);
+                throw failure;
+            }
+            return new CheckpointSender.Snapshot(directory, manifest.getIndex());
+        });
+    }
+
+    /** Does not use {@link #callWithLock}, because damage in the received files is not damage of this store. */
+    private void installIncoming(long minimumIndex) throws IOException {
+        updateLock.lock();
+        try {
+            getOpenStore();
+            restoreManifest();
+            Manifest previous = manifest;
+            Manifest next = Manifest.readFrom(paths.getIncoming(), previous.partition())
+                    .withStoreNumber(previous.storeNumber() + 1);
+            long requiredIndex = Math.max(minimumIndex, previous.getIndex());
+            if (next.getIndex() < requiredIndex) {
+                throw new IOException("received checkpoint has index=%d, expected %d or more"
+                        .formatted(next.getIndex(), requiredIndex));
+            }
+            Directories.deleteRecursively(paths.getStore(next));
+            Directories.renameDurably(paths.getIncoming(), paths.getStore(next));
+            replaceStore(openAndCommit(next));
+            deleteReplacedFiles(previous);
+        } finally {
+            updateLock.unlock();
+        }
+    }
+
+    private StoreDirectory openAndCommit(Manifest next) throws IOException {
+        StoreDirectory opened = null;
+        try {
+            opened = StoreDirectory.openDirectory(paths.getStore(next), next, rocksOptions, writePacer);
+            opened.getDatabase().verifyChecksums();
+            commitManifest(next);
+            return opened;
+        } catch (IOException failure) {
+            if (opened != null) {
+                opened.close();
+            }
+            restoreManifest();
+            Directories.deleteRecursively(paths.getStore(next));
+            throw failure;
+        }
+    }
+
+    /** The transfer has succeeded by now, so a failure must not be reported as its failure. */
+    private void deleteReplacedFiles(Manifest previous) {
+        try {
+            Directories.deleteRecursively(paths.getStore(previous));
+            Directories.deleteRecursively(paths.getQuarantine());
+            Files.deleteIfExists(paths.getDamageMarker());
+        } catch (IOException failure) {
+            LOGGER.warn("Cannot delete the replaced files of {}", paths.root(), failure);
+        }
+    }
+
+    private void commitManifest(Manifest next) throws IOException {
+        isManifestDurable = false;
+        next.writeTo(paths.root(), writePacer);
+        isManifestDurable = true;
+        manifest = next;
+    }
+
+    /** Undoes a failed commit, which must happen before any file that it referred to is deleted or rewritten. */
+    private void restoreManifest() throws IOException {
+        if (!isManifestDurable) {
+            commitManifest(manifest);
+        }
+    }
+
+    private void completeCheckpoint(StoreDirectory current) throws IOException {
+        restoreManifest();
+        current.completeCheckpoint(manifest);
+    }
+
+    private void replaceStore(@Nullable StoreDirectory next) {
+        StoreDirectory previous = store;
+        storeLock.writeLock().lock();
+        try {
+            store = next;
+        } finally {
+            storeLock.writeLock().unlock();
+        }
+        if (previous != null) {
+            previous.close();
+        }
+    }
+
+    private StoreDirectory getOpenStore() throws IOException {
+        if (store == null) {
+            throw new IOException(paths.root() + " is closed");
+        }
+        return store;
+    }
+
+    private <T extends @Nullable Object> T callWithLock(Lock lock, StoreAction<T> action) throws IOException {
+        lock.lock();
+        try {
+            return action.applyTo(getOpenStore());
+        } catch (DamagedStoreException damage) {
+            recordDamage(damage);
+            throw damage;
+        } catch (IOException failure) {
+            throw DiskFullException.isDiskFull(failure) ? new DiskFullException(failure) : failure;
+        } finally {
+            lock.unlock();
+        }
+    }
+
+    private void recordDamage(DamagedStoreException damage) {
+        try {
+            Files.write(paths.getDamageMarker(), new byte[0]);
+            Directories.syncDirectory(paths.root());
+        } catch (IOException failure) {
+            damage.addSuppressed(failure);
+        }
+    }
+}

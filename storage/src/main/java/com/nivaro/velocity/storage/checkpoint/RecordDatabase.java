@@ -1,0 +1,153 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.LittleEndian;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.Checkpoint;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.IngestExternalFileOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+import org.rocksdb.Status;
+
+/** One RocksDB database that is filled only by ingesting sorted files. Thread-safe, except for {@link #close}. */
+final class RecordDatabase implements AutoCloseable {
+    static final String DIRECTORY_NAME = "records";
+
+    /** Every file stores its checkpoint's sequence under this key, which reveals a lost ingestion. */
+    private static final byte[] SEQUENCE_KEY = {};
+
+    private final RocksDB database;
+    private final Options options;
+
+    private RecordDatabase(RocksDB database, Options options) {
+        this.database = database;
+        this.options = options;
+    }
+
+    /** Opens the database in {@code directory}; with {@code startEmpty}, replaces it with an empty one. */
+    static RecordDatabase openDatabase(Path directory, Options sharedOptions, boolean startEmpty) throws IOException {
+        if (startEmpty) {
+            Directories.deleteRecursively(directory);
+            Files.createDirectory(directory);
+        } else if (!Files.exists(directory.resolve("CURRENT"))) {
+            throw new DamagedStoreException(directory + " holds no database");
+        }
+        Options options = new Options(sharedOptions).setCreateIfMissing(startEmpty);
+        try {
+            return new RecordDatabase(RocksDB.open(options, directory.toString()), options);
+        } catch (RocksDBException cause) {
+            options.close();
+            throw translateFailure(cause);
+        }
+    }
+
+    /** Writes and syncs a file for {@link #ingestFile}, and returns the {@link KeyFilter} hashes of its keys. */
+    long[] writeFile(Path path, long sequence, RecordCursor cursor, Pacer pacer) throws IOException {
+        long[] hashes = new long[cursor.getRecordCount()];
+        Files.deleteIfExists(path);
+        try (var environmentOptions = new EnvOptions();
+                var writer = new SstFileWriter(
+                        environmentOptions.setBytesPerSync(Pacer.STEP_BYTES).setAllowFallocate(false), options)) {
+            writer.open(path.toString());
+            writer.put(SEQUENCE_KEY, new ByteWriter().writeLong(sequence).toByteArray());
+            long unpacedBytes = 0;
+            for (int i = 0; cursor.moveToNext(); i++) {
+                byte[] key = cursor.getKey();
+                byte[] value = cursor.getValue();
+                if (key.length == 0) {
+                    throw new IllegalStateException("the empty record key is reserved; sequence=" + sequence);
+                }
+                writer.put(key, value);
+                hashes[i] = KeyFilter.hashKey(key);
+                unpacedBytes += key.length + value.length + Long.BYTES;
+                // The file writer bypasses RocksDB's rate limiter.
+                if (unpacedBytes >= Pacer.STEP_BYTES) {
+                    pacer.acquireBytes(unpacedBytes);
+                    unpacedBytes = 0;
+                }
+            }
+            writer.finish();
+            return hashes;
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    /** Moves the file into the database, atomically and durably. */
+    void ingestFile(Path path) throws IOException {
+        try (var ingestOptions = new IngestExternalFileOptions()) {
+            database.ingestExternalFile(
+                    List.of(path.toString()), ingestOptions.setMoveFiles(true).setWriteGlobalSeqno(false));
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    /** Returns the sequence of the last ingested file, or 0. */
+    long readSequence() throws IOException {
+        try {
+            byte[] value = database.get(SEQUENCE_KEY);
+            return value == null ? 0 : LittleEndian.getLong(value, 0);
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    /** RocksDB's Java multiGet is avoided because it reports a failed read as an absent key. */
+    byte @Nullable [] readRecord(byte[] key) throws IOException {
+        try {
+            return database.get(key);
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    /** Creates {@code directory} as a consistent copy of the database, made of hard links. */
+    void linkFiles(Path directory) throws IOException {
+        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+            checkpoint.createCheckpoint(directory.toString());
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    /** Reads every file in full. */
+    void verifyChecksums() throws IOException {
+        try {
+            database.verifyChecksum();
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    /** Returns the value of a numeric RocksDB property, such as {@code rocksdb.compaction-pending}. */
+    long getProperty(String name) throws IOException {
+        try {
+            return Long.parseLong(database.getProperty(name));
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    @Override
+    public void close() {
+        database.close();
+        options.close();
+    }
+
+    private static IOException translateFailure(RocksDBException cause) {
+        Status status = cause.getStatus();
+        String message = "record store: " + cause.getMessage();
+        boolean isDamage = (status != null && status.getCode() == Status.Code.Corruption)
+                || message.contains("No such file or directory");
+        return isDamage ? new DamagedStoreException(message, cause) : new IOException(message, cause);
+    }
+}

@@ -1,0 +1,104 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.Cache;
+import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.CompactionStyle;
+import org.rocksdb.CompressionType;
+import org.rocksdb.Env;
+import org.rocksdb.Filter;
+import org.rocksdb.IndexType;
+import org.rocksdb.InfoLogLevel;
+import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.Priority;
+import org.rocksdb.RateLimiter;
+import org.rocksdb.RocksDB;
+
+/** The RocksDB configuration, block cache and rate limiter of a node. {@code journal/record-store.md} has the reasons. */
+final class RocksResources implements AutoCloseable {
+    /** The number of sorted runs that one compaction merges. */
+    private static final int MERGE_WIDTH = 10;
+
+    private static final int RATE_LIMITER_REFILL_MICROS = 4_000;
+    private static final int NEVER = 1 << 30;
+
+    static {
+        RocksDB.loadLibrary();
+    }
+
+    private final Cache blockCache;
+    private final RateLimiter rateLimiter;
+    private final Filter filterPolicy = new org.rocksdb.BloomFilter(8);
+    private final CompactionOptionsUniversal compactionOptions = new CompactionOptionsUniversal()
+            .setMinMergeWidth(MERGE_WIDTH)
+            .setMaxMergeWidth(MERGE_WIDTH)
+            .setSizeRatio(5)
+            // Few records are ever replaced, so a full compaction would reclaim nothing.
+            .setMaxSizeAmplificationPercent(NEVER);
+    private final Options options;
+
+    RocksResources(CheckpointOptions settings) {
+        blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.9);
+        rateLimiter = new RateLimiter(settings.writeBytesPerSecond(), RATE_LIMITER_REFILL_MICROS);
+        Env.getDefault()
+                .setBackgroundThreads(settings.compactionThreadCount(), Priority.LOW)
+                .lowerThreadPoolCPUPriority(Priority.LOW);
+        options = new Options()
+                .setTableFormatConfig(createTableConfig())
+                .setCompressionType(CompressionType.NO_COMPRESSION)
+                .setCompactionStyle(CompactionStyle.UNIVERSAL)
+                .setCompactionOptionsUniversal(compactionOptions)
+                .setNumLevels(1)
+                .setLevel0FileNumCompactionTrigger(MERGE_WIDTH)
+                .setLevel0SlowdownWritesTrigger(NEVER)
+                .setLevel0StopWritesTrigger(NEVER)
+                .setSoftPendingCompactionBytesLimit(0)
+                .setHardPendingCompactionBytesLimit(0)
+                .setTtl(0)
+                .setPeriodicCompactionSeconds(0)
+                .setRateLimiter(rateLimiter)
+                .setBytesPerSync(Pacer.STEP_BYTES)
+                .setStrictBytesPerSync(true)
+                // The memtable and the WAL stay empty; these settings keep them from reserving space.
+                .setWriteBufferSize(1 << 20)
+                .setAllowFAllocate(false)
+                .setMaxFileOpeningThreads(1)
+                .setMaxManifestFileSize(4 << 20)
+                .setInfoLogLevel(InfoLogLevel.WARN_LEVEL)
+                .setKeepLogFileNum(2)
+                .setMaxLogFileSize(1 << 20)
+                .setStatsDumpPeriodSec(0)
+                .setStatsPersistPeriodSec(0);
+    }
+
+    /** Returns the options, which the caller must neither modify nor close. */
+    Options getOptions() {
+        return options;
+    }
+
+    @Override
+    public void close() {
+        options.close();
+        compactionOptions.close();
+        filterPolicy.close();
+        rateLimiter.close();
+        blockCache.close();
+    }
+
+    private BlockBasedTableConfig createTableConfig() {
+        return new BlockBasedTableConfig()
+                // Fixed, so that a library upgrade does not write files that a node's older peers cannot read.
+                .setFormatVersion(6)
+                .setBlockSize(8192)
+                .setBlockRestartInterval(32)
+                .setFilterPolicy(filterPolicy)
+                .setBlockCache(blockCache)
+                // Partitioned and cached, so that memory is bounded and a cache miss reads only a few kilobytes.
+                .setIndexType(IndexType.kTwoLevelIndexSearch)
+                .setPartitionFilters(true)
+                .setCacheIndexAndFilterBlocks(true)
+                .setCacheIndexAndFilterBlocksWithHighPriority(true)
+                .setPinTopLevelIndexAndFilter(true);
+    }
+}

@@ -1,0 +1,63 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** A file of a transferred checkpoint. {@code name} is relative to the checkpoint's directory. */
+record TransferFile(String name, long byteCount) {
+    private static final Pattern VALID_NAME = Pattern.compile(
+            "manifest|(window|hashes|filter)-[0-9-]{1,40}|" + RecordDatabase.DIRECTORY_NAME + "/\\w[\\w.-]{0,63}");
+    private static final long MAX_BYTE_COUNT = 1L << 42;
+
+    static List<TransferFile> listFiles(Path directory) throws IOException {
+        List<TransferFile> files = new ArrayList<>();
+        try (Stream<Path> paths = Files.walk(directory)) {
+            for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
+                files.add(new TransferFile(directory.relativize(path).toString(), Files.size(path)));
+            }
+        }
+        return files;
+    }
+
+    static TransferFile readFrom(ByteReader in) {
+        var file = new TransferFile(in.readString(), in.readVarLong());
+        if (!VALID_NAME.matcher(file.name).matches()) {
+            throw new MalformedDataException("a file name does not match " + VALID_NAME);
+        }
+        if (file.byteCount < 0 || file.byteCount > MAX_BYTE_COUNT) {
+            throw new MalformedDataException(
+                    "%s has byteCount=%d, outside 0 to %d".formatted(file.name, file.byteCount, MAX_BYTE_COUNT));
+        }
+        return file;
+    }
+
+    void writeTo(ByteWriter out) {
+        out.writeString(name).writeVarLong(byteCount);
+    }
+
+    int getBlockBytes(long offset) {
+        return (int) Math.min(TransferStream.BLOCK_BYTES, byteCount - offset);
+    }
+
+    byte[] readBlock(RandomAccessFile content, long offset) throws IOException {
+        byte[] block = new byte[getBlockBytes(offset)];
+        content.seek(offset);
+        content.readFully(block);
+        return block;
+    }
+
+    /** Identifies a block well enough to skip it; the CRC that protects a message would not. */
+    static long hashBlock(byte[] block) {
+        return Hashing.xxh3_64().hashBytesToLong(block);
+    }
+}

@@ -1,0 +1,63 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.io.BufferedInputStream;
+import java.io.BufferedOutputStream;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.zip.CRC32C;
+
+/** One end of the checkpoint transfer protocol in {@code docs/storage.md}: checksummed messages over a byte stream. */
+final class TransferStream {
+    static final int VERSION = 1;
+    static final int BLOCK_BYTES = Pacer.STEP_BYTES;
+
+    private static final int MAX_MESSAGE_BYTES = 16 << 20;
+
+    private final DataInputStream input;
+    private final DataOutputStream output;
+
+    TransferStream(InputStream input, OutputStream output) {
+        this.input = new DataInputStream(new BufferedInputStream(input));
+        this.output = new DataOutputStream(new BufferedOutputStream(output));
+    }
+
+    static int computeChecksum(byte[] bytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes);
+        return (int) checksum.getValue();
+    }
+
+    void sendMessage(byte[] message) throws IOException {
+        output.writeInt(message.length);
+        output.writeInt(computeChecksum(message));
+        output.write(message);
+        output.flush();
+    }
+
+    void sendBoolean(boolean value) throws IOException {
+        sendMessage(new ByteWriter().writeBoolean(value).toByteArray());
+    }
+
+    byte[] receiveMessage() throws IOException {
+        int length = input.readInt();
+        if (length < 1 || length > MAX_MESSAGE_BYTES) {
+            throw new IOException("transfer message length=%d is outside 1 to %d".formatted(length, MAX_MESSAGE_BYTES));
+        }
+        int checksum = input.readInt();
+        byte[] message = new byte[length];
+        input.readFully(message);
+        if (checksum != computeChecksum(message)) {
+            throw new IOException("transfer message of length=%d fails its checksum".formatted(length));
+        }
+        return message;
+    }
+
+    boolean receiveBoolean() throws IOException {
+        return new ByteReader(receiveMessage()).readBoolean();
+    }
+}
