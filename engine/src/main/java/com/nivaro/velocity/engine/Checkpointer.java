@@ -1,0 +1,121 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a replica takes a checkpoint, and follows it until it is durable. Apply never waits for one. */
+final class Checkpointer {
+    /** Writes are refused when this many checkpoints' worth of change is in memory, because the disk is too slow. */
+    private static final int MAX_BACKLOG_CHECKPOINTS = 4;
+
+    private static final long MIN_BACKLOG_LIMIT_BYTES = 16L << 20;
+
+    private record Waiter(long index, Request request) {}
+
+    private record FrozenCheckpoint(LogPoint point, CheckpointCut cut) {}
+
+    private final ShardContext context;
+    private final RaftReplica raft;
+    private final PartitionState state;
+    private final PartitionStorage storage;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private @Nullable FrozenCheckpoint unwritten;
+    private boolean running;
+    private long checkpointIndex;
+    private long requestedIndex;
+    private long thresholdBytes;
+    private long nextCheckpointNanos;
+
+    Checkpointer(
+            ShardContext context,
+            RaftReplica raft,
+            PartitionState state,
+            PartitionStorage storage,
+            long checkpointIndex,
+            long nowNanos) {
+        this.context = context;
+        this.raft = raft;
+        this.state = state;
+        this.storage = storage;
+        this.checkpointIndex = checkpointIndex;
+        // Partitions fill at the same rate, so a random first checkpoint staggers all later ones.
+        scheduleCheckpoint(context.random().nextDouble(0.1, 1), nowNanos);
+    }
+
+    /** Returns the log index of the last durable checkpoint. */
+    long getCheckpointIndex() {
+        return checkpointIndex;
+    }
+
+    boolean isBehind() {
+        long limitBytes = MAX_BACKLOG_CHECKPOINTS * context.config().options().checkpointBytes();
+        return state.getUncheckpointedBytes() > Math.max(MIN_BACKLOG_LIMIT_BYTES, limitBytes);
+    }
+
+    /** Asks for a checkpoint of everything applied so far. */
+    void requestCheckpoint() {
+        requestedIndex = raft.getAppliedIndex();
+    }
+
+    /** As {@link #requestCheckpoint()}, and answers {@code request} when that checkpoint is durable. */
+    void requestCheckpoint(Request request) {
+        if (waiters.size() >= context.config().options().maxPendingRequests()) {
+            request.refuse(ErrorCode.OVERLOADED, "the replica has too many waiting checkpoint requests");
+            return;
+        }
+        requestCheckpoint();
+        waiters.add(new Waiter(requestedIndex, request));
+        notifyWaiters();
+    }
+
+    void poll(long nowNanos) {
+        if (!running && isDue(nowNanos)) {
+            running = true;
+            unwritten = new FrozenCheckpoint(raft.getAppliedPoint(), state.beginCheckpoint());
+            scheduleCheckpoint(context.random().nextDouble(0.9, 1), nowNanos);
+        }
+        FrozenCheckpoint checkpoint = unwritten;
+        // Other replicas can commit an entry before this one has synced it. The checkpoint stays behind the log.
+        if (checkpoint != null && raft.getDurableIndex() >= checkpoint.point().index()) {
+            unwritten = null;
+            storage.writeCheckpoint(checkpoint.point(), checkpoint.cut(), () -> completeCheckpoint(checkpoint.point()));
+        }
+    }
+
+    /** Returns whether no checkpoint is running or awaited. */
+    boolean isIdle() {
+        return !running && waiters.isEmpty();
+    }
+
+    private boolean isDue(long nowNanos) {
+        return raft.getAppliedIndex() > checkpointIndex
+                && (requestedIndex > checkpointIndex
+                        || nowNanos >= nextCheckpointNanos
+                        || state.getUncheckpointedBytes() >= thresholdBytes);
+    }
+
+    private void scheduleCheckpoint(double fraction, long nowNanos) {
+        EngineOptions options = context.config().options();
+        thresholdBytes = (long) (options.checkpointBytes() * fraction);
+        nextCheckpointNanos = nowNanos + (long) (options.checkpointIntervalNanos() * fraction);
+    }
+
+    private void completeCheckpoint(LogPoint point) {
+        state.completeCheckpoint();
+        checkpointIndex = point.index();
+        running = false;
+        raft.onCheckpointDurable(checkpointIndex);
+        notifyWaiters();
+    }
+
+    private void notifyWaiters() {
+        while (!waiters.isEmpty() && waiters.getFirst().index() <= checkpointIndex) {
+            waiters.remove().request().answerEmpty();
+        }
+    }
+}

@@ -1,0 +1,9 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+
+/** One client connection, as a shard sees it. */
+public interface ClientSession {
+    /** Returns the buffer for whole response frames. The host sends it after the poll; a closed session discards it. */
+    ByteWriter getResponseBuffer();
+}

@@ -1,0 +1,143 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/** Forwards an owner's committed deltas to the owners of their partitions, and trims those that are committed there. */
+final class DeltaSender {
+    /** Deltas wait for at most this long under load, so that one message carries several. */
+    private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long TRIM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final int MAX_BATCH_BYTES = 32 * 1024;
+    private static final int MAX_UNACKNOWLEDGED_DELTAS = 16_384;
+
+    /** The progress of one destination partition. */
+    private static final class Destination {
+        int replicaIndex;
+        long sentSequence;
+        long acknowledgedSequence;
+        long lastProgressNanos;
+        long resumeNanos;
+
+        /** After a failure, one batch is outstanding at a time until the destination accepts it. */
+        boolean probing;
+    }
+
+    private final ShardContext context;
+    private final PartitionState state;
+    private final EntryProposer proposer;
+    private final Destination[] destinations;
+    private long nextSendNanos;
+    private long nextTrimNanos;
+    private long scannedOffset = -1;
+    private boolean allAcknowledged;
+    private boolean trimPending;
+
+    DeltaSender(ShardContext context, PartitionState state, EntryProposer proposer, long nowNanos) {
+        this.context = context;
+        this.state = state;
+        this.proposer = proposer;
+        destinations = new Destination[context.getLayout().getPartitionCount()];
+        for (int partition = 0; partition < destinations.length; partition++) {
+            Destination destination = new Destination();
+            destination.replicaIndex = context.findReplicaIndex(
+                    partition, context.getLayout().getPreferredOwner(partition).id());
+            destination.sentSequence = state.getTrimmedSequence(partition);
+            destination.acknowledgedSequence = destination.sentSequence;
+            destination.resumeNanos = nowNanos;
+            destinations[partition] = destination;
+        }
+        nextSendNanos = nowNanos;
+        nextTrimNanos = nowNanos;
+    }
+
+    void receiveAcknowledgement(int fromNodeId, DeltaAcknowledgement acknowledgement, long nowNanos) {
+        int partition = acknowledgement.destination();
+        Destination destination = destinations[partition];
+        // A deposed owner can hear of deltas that it has not applied.
+        long delivered = Math.min(acknowledgement.deliveredSequence(), state.getLastDeltaSequence(partition));
+        if (delivered > destination.acknowledgedSequence) {
+            destination.acknowledgedSequence = delivered;
+            destination.sentSequence = Math.max(destination.sentSequence, delivered);
+            destination.lastProgressNanos = nowNanos;
+            destination.probing = false;
+            trimPending = true;
+        }
+        if (acknowledgement.refused() && fromNodeId == getNodeId(partition)) {
+            int ownerIndex = context.findReplicaIndex(partition, acknowledgement.ownerNodeId());
+            rewind(destination, ownerIndex < 0 ? destination.replicaIndex + 1 : ownerIndex, nowNanos);
+        }
+    }
+
+    void proposeTrim(long nowNanos) {
+        if (trimPending && nowNanos >= nextTrimNanos) {
+            long[] sequences = new long[destinations.length];
+            Arrays.setAll(sequences, partition -> destinations[partition].acknowledgedSequence);
+            proposer.addInternalCommand(entry -> state.writeTrimCommand(sequences, entry), nowNanos);
+            trimPending = false;
+            nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;
+        }
+    }
+
+    /** Sends what is due, and returns the next deadline. */
+    long poll(long nowNanos) {
+        if (allAcknowledged && scannedOffset == state.getOffset()) {
+            return Shard.NO_DEADLINE;
+        }
+        if (nowNanos >= nextSendNanos) {
+            scannedOffset = state.getOffset();
+            allAcknowledged = true;
+            for (int partition = 0; partition < destinations.length; partition++) {
+                long lastSequence = state.getLastDeltaSequence(partition);
+                if (destinations[partition].acknowledgedSequence < lastSequence) {
+                    allAcknowledged = false;
+                    sendDeltas(partition, lastSequence, nowNanos);
+                }
+            }
+            nextSendNanos = Shard.getNextMultiple(nowNanos, SEND_INTERVAL_NANOS);
+        }
+        return nextSendNanos;
+    }
+
+    private void sendDeltas(int partition, long lastSequence, long nowNanos) {
+        Destination destination = destinations[partition];
+        long unacknowledgedCount = destination.sentSequence - destination.acknowledgedSequence;
+        if (nowNanos < destination.resumeNanos) {
+            return;
+        }
+        if (unacknowledgedCount == 0) {
+            destination.lastProgressNanos = nowNanos;
+        }
+        int nodeId = getNodeId(partition);
+        if (!context.messenger().isWritable(nodeId)
+                || nowNanos - destination.lastProgressNanos > ACKNOWLEDGEMENT_TIMEOUT_NANOS) {
+            rewind(destination, destination.replicaIndex + 1, nowNanos);
+        } else if (destination.sentSequence < lastSequence
+                && unacknowledgedCount < (destination.probing ? 1 : MAX_UNACKNOWLEDGED_DELTAS)) {
+            ByteWriter body = context.messenger().beginMessage(PeerMessageType.DELTA_BATCH, nodeId, partition);
+            destination.sentSequence =
+                    state.writeDeltaBatch(partition, destination.sentSequence, MAX_BATCH_BYTES, body);
+            context.messenger().endMessage();
+        }
+    }
+
+    private int getNodeId(int partition) {
+        return context.getLayout()
+                .getReplicas(partition)
+                .get(destinations[partition].replicaIndex)
+                .id();
+    }
+
+    private static void rewind(Destination destination, int replicaIndex, long nowNanos) {
+        destination.replicaIndex = replicaIndex % ClusterLayout.ZONE_COUNT;
+        destination.sentSequence = destination.acknowledgedSequence;
+        destination.resumeNanos = nowNanos + RETRY_DELAY_NANOS;
+        destination.probing = true;
+    }
+}

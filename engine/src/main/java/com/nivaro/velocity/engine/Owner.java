@@ -1,0 +1,111 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The work of a partition's owner during one epoch, from the moment it has applied everything before that epoch. A
+ * write is latched, looked up, added to an entry, and answered when the entry is applied.
+ */
+final class Owner {
+    private static final long DIGEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final RaftReplica raft;
+    private final PartitionState state;
+    private final RecordLookups lookups;
+    private final RecordLatches latches;
+    private final EntryProposer proposer;
+    private final DeltaSender deltaSender;
+    private final DeltaReceiver deltaReceiver;
+    private final Consumer<PendingWrite> writeCompletion = this::completeWrite;
+    private int pendingWriteCount;
+    private long nextDigestNanos;
+    private long digestOffset;
+
+    Owner(
+            ShardContext context,
+            int partition,
+            RaftReplica raft,
+            PartitionState state,
+            PartitionStorage storage,
+            long nowNanos) {
+        this.raft = raft;
+        this.state = state;
+        lookups = new RecordLookups(state, storage);
+        latches = new RecordLatches(lookups::addWrite);
+        proposer = new EntryProposer(raft, context.clock(), state.getLogTime(), nowNanos);
+        deltaSender = new DeltaSender(context, state, proposer, nowNanos);
+        deltaReceiver = new DeltaReceiver(context, partition, state, proposer, nowNanos);
+        nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
+        digestOffset = state.getOffset();
+    }
+
+    void addWrite(PendingWrite write) {
+        pendingWriteCount++;
+        latches.acquire(write);
+    }
+
+    int getPendingWriteCount() {
+        return pendingWriteCount;
+    }
+
+    DeltaSender getDeltaSender() {
+        return deltaSender;
+    }
+
+    DeltaReceiver getDeltaReceiver() {
+        return deltaReceiver;
+    }
+
+    /** Turns input into log entries, before replication is polled. Returns the next deadline. */
+    long proposeCommands(long nowNanos) {
+        if (!raft.canPropose()) {
+            return Shard.NO_DEADLINE;
+        }
+        for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
+            if (nowNanos > write.request.deadlineNanos()) {
+                write.request.refuse(ErrorCode.OVERLOADED, "the request timed out before it was logged");
+                completeWrite(write);
+            } else {
+                proposer.addWrite(write, nowNanos);
+            }
+        }
+        if (nowNanos >= nextDigestNanos && state.getOffset() > digestOffset) {
+            proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
+            nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
+            digestOffset = state.getOffset() + 1;
+        }
+        deltaSender.proposeTrim(nowNanos);
+        return proposer.poll(nowNanos);
+    }
+
+    /** Acts on the entries that were applied, after replication is polled. Returns the next deadline. */
+    long poll(long nowNanos) {
+        long deadline = Math.min(deltaSender.poll(nowNanos), deltaReceiver.poll(nowNanos));
+        deadline = Math.min(deadline, lookups.poll(nowNanos));
+        return lookups.hasCompleted() && raft.canPropose() ? nowNanos : deadline;
+    }
+
+    void applyEntry(long index, long epoch, byte[] payload, int offset) {
+        ProposedEntry entry = proposer.removeProposedEntry(index);
+        state.applyEntry(epoch, payload, offset, entry);
+        entry.forEachWrite(writeCompletion);
+    }
+
+    /** Answers every pending write, because ownership has ended. Only the proposed ones can still take effect. */
+    void abortWrites(Consumer<PendingWrite> redirection) {
+        proposer.forEachProposedWrite(write -> write.request.refuse(
+                ErrorCode.OUTCOME_UNKNOWN, "the owner lost its majority after it logged the request"));
+        proposer.forEachOpenWrite(redirection);
+        lookups.forEachWrite(redirection);
+        latches.forEachWaiter(redirection);
+    }
+
+    private void completeWrite(PendingWrite write) {
+        pendingWriteCount--;
+        latches.release(write);
+    }
+}

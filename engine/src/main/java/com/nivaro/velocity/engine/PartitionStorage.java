@@ -1,0 +1,31 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.LogStorage;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one replica. No method blocks, and callbacks run later on the shard's thread. A failed fsync or a
+ * damaged file stops the node instead of reaching a callback.
+ */
+public interface PartitionStorage {
+    LogStorage getLog();
+
+    /** Returns false only if no completed checkpoint holds {@code key}. It consults a filter in memory. */
+    boolean mayContainRecord(byte[] key);
+
+    /** Reads checkpointed records. The result has the value of each key, or null, in the order of {@code keys}. */
+    void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback);
+
+    /** Installs {@code cut} durably, and retries while the disk is full. */
+    void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback);
+
+    /**
+     * Replaces this replica's checkpoint, durably, by one of {@code sourceNodeId} at {@code minimumIndex} or later. On
+     * failure the callback gets null and the old checkpoint is intact.
+     */
+    void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback);
+}

@@ -1,0 +1,45 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+
+/** Frames messages to partition replicas on any node, this one included. One message is open at a time. */
+final class PeerMessenger {
+    private final ShardConfig config;
+    private final ShardHost host;
+    private ByteWriter openWriter = new ByteWriter(0);
+    private int openPrefixOffset;
+
+    PeerMessenger(ShardConfig config, ShardHost host) {
+        this.config = config;
+        this.host = host;
+    }
+
+    /** Starts a message and returns the writer for its body, which ends with {@link #endMessage}. */
+    ByteWriter beginMessage(PeerMessageType type, int nodeId, int partition) {
+        return beginFrame(type, config.nodeId(), nodeId, partition);
+    }
+
+    void endMessage() {
+        openWriter.endLengthPrefix(openPrefixOffset);
+    }
+
+    /** Passes a received message on to the shard of this node that holds {@code partition}. */
+    void forwardMessage(PeerMessageType type, int fromNodeId, int partition, ByteReader body) {
+        beginFrame(type, fromNodeId, config.nodeId(), partition)
+                .writeBytes(body.getArray(), body.getOffset(), body.getRemaining());
+        endMessage();
+    }
+
+    boolean isWritable(int nodeId) {
+        return nodeId == config.nodeId() || host.isWritable(nodeId);
+    }
+
+    private ByteWriter beginFrame(PeerMessageType type, int fromNodeId, int toNodeId, int partition) {
+        openWriter = toNodeId == config.nodeId()
+                ? host.getShardBuffer(config.layout().getShardIndex(partition, config.shardCount()))
+                : host.getPeerBuffer(toNodeId);
+        openPrefixOffset = openWriter.beginLengthPrefix();
+        return openWriter.writeByte(type.code).writeVarLong(fromNodeId).writeVarLong(partition);
+    }
+}

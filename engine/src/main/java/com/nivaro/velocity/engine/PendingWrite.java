@@ -1,0 +1,25 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.PreparedWrite;
+import org.jspecify.annotations.Nullable;
+
+/** A write from its arrival at the owner until its command is applied. */
+final class PendingWrite {
+    final Request request;
+    final PreparedWrite prepared;
+    final RecordKey[] keys;
+
+    /** The current value of each of {@link #keys}, complete once the lookup has finished. */
+    final byte[] @Nullable [] stored;
+
+    PendingWrite(Request request, PreparedWrite prepared) {
+        this.request = request;
+        this.prepared = prepared;
+        byte[][] recordKeys = prepared.getRecordKeys();
+        keys = new RecordKey[recordKeys.length];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = new RecordKey(recordKeys[index]);
+        }
+        stored = new byte[keys.length][];
+    }
+}

@@ -1,0 +1,189 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.PreparedRead;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a replica's reads until its state is provably current enough for them, and answers them. */
+final class ReadQueue {
+    /** Scans are further apart when more reads wait, so that a cut-off replica spends a bounded share of time on them. */
+    private static final long SCAN_INTERVAL_NANOS_PER_READ = 500;
+
+    private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long NO_ROUND = Long.MAX_VALUE;
+
+    /** A read from its arrival until its answer. */
+    private static final class PendingRead {
+        final Request request;
+        final ReadBounds bounds;
+        final PreparedRead prepared;
+        final Freshness freshness;
+        long requiredRound = NO_ROUND;
+
+        /** The checkpointed value of each record key, valid while no further checkpoint has completed. */
+        List<byte @Nullable []> checkpointedRecords = List.of();
+
+        long checkpointIndex = -1;
+
+        PendingRead(Request request, ReadBounds bounds, PreparedRead prepared, Freshness freshness) {
+            this.request = request;
+            this.bounds = bounds;
+            this.prepared = prepared;
+            this.freshness = freshness;
+        }
+    }
+
+    private final ShardContext context;
+    private final PartitionState state;
+    private final PartitionStorage storage;
+    private final Checkpointer checkpointer;
+    private final PrimaryFreshness primaryFreshness;
+    private final SecondaryFreshness secondaryFreshness;
+    private final ArrayDeque<PendingRead> waitingReads = new ArrayDeque<>();
+    private int runningLookupCount;
+    private long lastScanNanos;
+    private boolean closed;
+
+    ReadQueue(
+            ShardContext context,
+            PrimaryFreshness primaryFreshness,
+            PartitionStorage storage,
+            Checkpointer checkpointer,
+            long nowNanos) {
+        this.context = context;
+        this.primaryFreshness = primaryFreshness;
+        this.storage = storage;
+        this.checkpointer = checkpointer;
+        state = primaryFreshness.state();
+        secondaryFreshness = new SecondaryFreshness(
+                context.sourceProofRounds(), state, context.getLayout().getPartitionCount());
+        lastScanNanos = nowNanos;
+    }
+
+    /** {@code nowNanos} must have been read after the request arrived, or the staleness would be understated. */
+    void receiveRead(FrameType type, Request request, ByteReader body, long nowNanos) {
+        if (closed) {
+            refuseWhileClosed(request);
+            return;
+        }
+        if (waitingReads.size() + runningLookupCount
+                >= context.config().options().maxPendingRequests()) {
+            request.refuse(ErrorCode.OVERLOADED, "the replica has too many waiting reads");
+            return;
+        }
+        ReadBounds bounds = ReadBounds.read(body, context.getLayout().getPartitionCount());
+        PreparedRead prepared = state.prepareRead(type, body);
+        Freshness freshness = prepared.isSecondaryKey() ? secondaryFreshness : primaryFreshness;
+        PendingRead read = new PendingRead(request, bounds, prepared, freshness);
+        // Renewing the proof at half the bound keeps a stream of bounded-stale reads from ever waiting.
+        if (!isWithin(freshness, bounds.maxStalenessNanos() / 2, nowNanos) || !bounds.arePositionsReached(freshness)) {
+            read.requiredRound = freshness.requestRound();
+        }
+        advanceRead(read, nowNanos);
+    }
+
+    void addSourceProof(int source, long round, long sourceOffset, long lastSequence) {
+        secondaryFreshness.addProof(source, round, sourceOffset, lastSequence);
+    }
+
+    /** Answers the reads that are ready or have timed out, and returns the next deadline. */
+    long poll(long nowNanos) {
+        if (waitingReads.isEmpty()) {
+            return Shard.NO_DEADLINE;
+        }
+        long nextScanNanos = lastScanNanos + waitingReads.size() * SCAN_INTERVAL_NANOS_PER_READ;
+        if (nowNanos < nextScanNanos) {
+            return nextScanNanos;
+        }
+        lastScanNanos = nowNanos;
+        for (int remainingCount = waitingReads.size(); remainingCount > 0; remainingCount--) {
+            advanceRead(waitingReads.remove(), nowNanos);
+        }
+        return waitingReads.isEmpty() ? Shard.NO_DEADLINE : nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
+    }
+
+    /** Refuses all reads from now on, because the state is about to be replaced. */
+    void close() {
+        closed = true;
+        waitingReads.forEach(read -> refuseWhileClosed(read.request));
+        waitingReads.clear();
+    }
+
+    /** Returns whether every kind of key has been proven current within {@code maxStalenessNanos}. */
+    boolean isCurrent(long maxStalenessNanos, long nowNanos) {
+        return !closed
+                && isWithin(primaryFreshness, maxStalenessNanos, nowNanos)
+                && isWithin(secondaryFreshness, maxStalenessNanos, nowNanos);
+    }
+
+    private void advanceRead(PendingRead read, long nowNanos) {
+        boolean withinBound = isWithin(read.freshness, read.bounds.maxStalenessNanos(), nowNanos);
+        boolean current = (withinBound || read.freshness.getConfirmedRound() >= read.requiredRound)
+                && context.clock().isKnown();
+        if (current && read.bounds.arePositionsReached(read.freshness)) {
+            if (read.prepared.getRecordKeys().length == 0
+                    || read.checkpointIndex == checkpointer.getCheckpointIndex()) {
+                answerRead(read, withinBound, nowNanos);
+            } else {
+                lookUpRecords(read);
+            }
+        } else if (nowNanos < read.request.deadlineNanos()) {
+            waitingReads.add(read);
+        } else if (current) {
+            read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica did not reach min_position in time");
+        } else {
+            read.request.refuse(ErrorCode.NO_QUORUM, "the replica could not confirm in time that it is current");
+        }
+    }
+
+    private void lookUpRecords(PendingRead read) {
+        long checkpointIndex = checkpointer.getCheckpointIndex();
+        runningLookupCount++;
+        storage.readRecords(List.of(read.prepared.getRecordKeys()), records -> {
+            runningLookupCount--;
+            if (closed) {
+                refuseWhileClosed(read.request);
+                return;
+            }
+            read.checkpointedRecords = records;
+            read.checkpointIndex = checkpointIndex;
+            advanceRead(read, context.host().getMonotonicNanos());
+        });
+    }
+
+    private void answerRead(PendingRead read, boolean stale, long nowNanos) {
+        byte[][] keys = read.prepared.getRecordKeys();
+        byte[] @Nullable [] stored = new byte[keys.length][];
+        for (int index = 0; index < keys.length; index++) {
+            byte[] recent = state.findRecentRecord(keys[index]);
+            stored[index] = recent != null ? recent : read.checkpointedRecords.get(index);
+        }
+        long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis(nowNanos));
+        long stalenessMillis = stale ? Math.ceilDiv(nowNanos - read.freshness.getFreshInstantNanos(), 1_000_000) : 0;
+        read.request.answer(writer -> {
+            writer.writeVarLong(state.getEpoch())
+                    .writeVarLong(state.getOffset())
+                    .writeVarLong(asOf);
+            writer.writeBoolean(stale).writeVarLong(stalenessMillis);
+            read.prepared.writeAnswer(stored, asOf, writer);
+        });
+    }
+
+    private static boolean isWithin(Freshness freshness, long maxStalenessNanos, long nowNanos) {
+        if (maxStalenessNanos == 0) {
+            return false;
+        }
+        long freshNanos = freshness.getFreshInstantNanos();
+        return freshNanos != Freshness.NEVER && nowNanos - freshNanos <= maxStalenessNanos;
+    }
+
+    private static void refuseWhileClosed(Request request) {
+        request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer");
+    }
+}

@@ -1,0 +1,295 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.DeltaBatchHeader;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.raft.Member;
+import com.nivaro.velocity.raft.RaftHost;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One partition on one node: joins its replication, state, checkpoints, reads and, on the owner, writes. */
+final class Replica implements RaftHost, AutoCloseable {
+    private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long MAX_UNAPPLIED_BYTES = 16L << 20;
+
+    private final ShardContext context;
+    private final int partition;
+    private final PartitionStorage storage;
+    private final RaftReplica raft;
+    private final SourceProofResponder sourceProofResponder;
+
+    /** Writes that arrived after an election but before the new owner had applied all earlier entries. */
+    private final List<PendingWrite> deferredWrites = new ArrayList<>();
+
+    private PartitionState state;
+    private Checkpointer checkpointer;
+    private ReadQueue reads;
+    private @Nullable Owner owner;
+    private int fetchSourceNodeId = NodeAddress.NO_NODE;
+    private boolean fetchRunning;
+    private long nextSweepNanos;
+
+    Replica(ShardContext context, RecoveredPartition recovered, long nowNanos) {
+        this.context = context;
+        partition = recovered.partition();
+        storage = recovered.storage();
+        state = recovered.checkpoint().state();
+        List<Member> voters = context.getLayout().getReplicas(partition).stream()
+                .map(node -> new Member(node.id(), node.zone()))
+                .toList();
+        raft = new RaftReplica(
+                context.config().nodeId(),
+                voters,
+                context.getLayout().getPreferredOwner(partition).id(),
+                recovered.checkpoint().point(),
+                recovered.log(),
+                storage.getLog(),
+                this,
+                context.config().raftOptions(),
+                context.random().nextLong(),
+                nowNanos);
+        sourceProofResponder = new SourceProofResponder(context, partition, raft);
+        attachState(recovered.checkpoint().point().index(), nowNanos);
+        nextSweepNanos = nowNanos;
+    }
+
+    int getPartition() {
+        return partition;
+    }
+
+    RaftReplica getRaft() {
+        return raft;
+    }
+
+    PartitionState getState() {
+        return state;
+    }
+
+    ReadQueue getReads() {
+        return reads;
+    }
+
+    Checkpointer getCheckpointer() {
+        return checkpointer;
+    }
+
+    SourceProofResponder getSourceProofResponder() {
+        return sourceProofResponder;
+    }
+
+    void receiveWrite(FrameType type, Request request, ByteReader body) {
+        if (!raft.isOwner()) {
+            redirectRequest(request, raft.getOwnerNodeId(), raft.getEpoch());
+            return;
+        }
+        String overload = findWriteOverload();
+        if (overload != null) {
+            request.refuse(ErrorCode.OVERLOADED, overload);
+            return;
+        }
+        PendingWrite write = new PendingWrite(request, state.prepareWrite(type, body));
+        if (owner == null) {
+            deferredWrites.add(write);
+        } else {
+            owner.addWrite(write);
+        }
+    }
+
+    void receiveDeltaBatch(int fromNodeId, ByteReader batch, long nowNanos) {
+        DeltaBatchHeader header =
+                DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batch.getRemaining()));
+        if (header.source() >= context.getLayout().getPartitionCount()) {
+            throw new MalformedDataException("source partition=%d does not exist".formatted(header.source()));
+        }
+        if (owner == null
+                || !raft.canPropose()
+                || findLogOverload() != null
+                || !owner.getDeltaReceiver().receiveBatch(fromNodeId, header, batch, nowNanos)) {
+            new DeltaAcknowledgement(
+                            partition, state.getDeliveredSequence(header.source()), true, raft.getOwnerNodeId())
+                    .send(context.messenger(), fromNodeId, header.source());
+        }
+    }
+
+    void receiveDeltaAcknowledgement(int fromNodeId, ByteReader body, long nowNanos) {
+        if (owner != null) {
+            owner.getDeltaSender()
+                    .receiveAcknowledgement(fromNodeId, DeltaAcknowledgement.read(context, body), nowNanos);
+        }
+    }
+
+    /** Does all work that is due, and returns the next deadline. */
+    long poll(long nowNanos) {
+        long deadline = owner == null ? Shard.NO_DEADLINE : owner.proposeCommands(nowNanos);
+        deadline = Math.min(deadline, raft.poll(nowNanos));
+        if (owner == null && raft.canPropose() && context.clock().isKnown()) {
+            owner = new Owner(context, partition, raft, state, storage, nowNanos);
+            deferredWrites.forEach(owner::addWrite);
+            deferredWrites.clear();
+        }
+        if (owner != null) {
+            deadline = Math.min(deadline, owner.poll(nowNanos));
+        }
+        sourceProofResponder.sendProofs(state);
+        deadline = Math.min(deadline, reads.poll(nowNanos));
+        if (fetchSourceNodeId != NodeAddress.NO_NODE && checkpointer.isIdle()) {
+            startFetch();
+        }
+        if (!fetchRunning) {
+            checkpointer.poll(nowNanos);
+        }
+        if (nowNanos >= nextSweepNanos) {
+            if (state.sweep()) {
+                return nowNanos;
+            }
+            nextSweepNanos = nowNanos + SWEEP_INTERVAL_NANOS;
+        }
+        return deadline;
+    }
+
+    void requestCheckpoint(Request request) {
+        if (fetchRunning) {
+            request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer");
+        } else {
+            checkpointer.requestCheckpoint(request);
+        }
+    }
+
+    boolean isServing(long nowNanos) {
+        return raft.getOwnerNodeId() != NodeAddress.NO_NODE
+                && context.clock().isKnown()
+                && reads.isCurrent(SERVING_STALENESS_NANOS, nowNanos);
+    }
+
+    ShardStatus.Replica getStatus(long nowNanos) {
+        long freshNanos = raft.getFreshInstantNanos();
+        String overload = raft.isOwner() ? findWriteOverload() : null;
+        return new ShardStatus.Replica(
+                partition,
+                raft.getRoleName(),
+                raft.getEpoch(),
+                raft.getOwnerNodeId(),
+                state.getOffset(),
+                freshNanos == Freshness.NEVER ? -1 : TimeUnit.NANOSECONDS.toMillis(nowNanos - freshNanos),
+                overload == null ? raft.getProblem() : "refuses writes: " + overload);
+    }
+
+    @Override
+    public ByteWriter beginMessage(int nodeId) {
+        return context.messenger().beginMessage(PeerMessageType.REPLICATION, nodeId, partition);
+    }
+
+    @Override
+    public void endMessage(int nodeId) {
+        context.messenger().endMessage();
+    }
+
+    @Override
+    public boolean isWritable(int nodeId) {
+        return context.messenger().isWritable(nodeId);
+    }
+
+    @Override
+    public void applyEntry(long index, long epoch, byte[] payload, int offset) {
+        if (owner == null) {
+            state.applyEntry(epoch, payload, offset, null);
+        } else {
+            owner.applyEntry(index, epoch, payload, offset);
+        }
+    }
+
+    @Override
+    public void onOwnerChanged(int ownerNodeId, long epoch) {
+        if (ownerNodeId != NodeAddress.NO_NODE) {
+            context.host().onOwnerChanged(new PartitionOwner(partition, ownerNodeId, epoch));
+        }
+        Consumer<PendingWrite> redirection = write -> redirectRequest(write.request, ownerNodeId, epoch);
+        if (owner != null) {
+            owner.abortWrites(redirection);
+            owner = null;
+        }
+        deferredWrites.forEach(redirection);
+        deferredWrites.clear();
+    }
+
+    @Override
+    public void fetchCheckpoint(int sourceNodeId) {
+        fetchSourceNodeId = sourceNodeId;
+    }
+
+    @Override
+    public void close() {
+        state.close();
+    }
+
+    private void attachState(long checkpointIndex, long nowNanos) {
+        checkpointer = new Checkpointer(context, raft, state, storage, checkpointIndex, nowNanos);
+        reads = new ReadQueue(context, new PrimaryFreshness(partition, raft, state), storage, checkpointer, nowNanos);
+    }
+
+    private void startFetch() {
+        int sourceNodeId = fetchSourceNodeId;
+        fetchSourceNodeId = NodeAddress.NO_NODE;
+        fetchRunning = true;
+        reads.close();
+        storage.fetchCheckpoint(sourceNodeId, raft.getAppliedIndex() + 1, this::completeFetch);
+    }
+
+    private void completeFetch(@Nullable RestoredCheckpoint checkpoint) {
+        long nowNanos = context.host().getMonotonicNanos();
+        fetchRunning = false;
+        if (checkpoint == null) {
+            attachState(checkpointer.getCheckpointIndex(), nowNanos);
+            raft.onCheckpointFetchFailed(nowNanos);
+        } else {
+            state.close();
+            state = checkpoint.state();
+            attachState(checkpoint.point().index(), nowNanos);
+            raft.installCheckpoint(checkpoint.point(), nowNanos);
+        }
+    }
+
+    private @Nullable String findWriteOverload() {
+        EngineOptions options = context.config().options();
+        if ((owner == null ? deferredWrites.size() : owner.getPendingWriteCount()) >= options.maxPendingRequests()) {
+            return "the partition has too many pending writes";
+        }
+        if (state.getOutboxBytes() > options.maxOutboxBytes()) {
+            return "too many secondary-key updates wait for an unavailable partition";
+        }
+        return findLogOverload();
+    }
+
+    private @Nullable String findLogOverload() {
+        if (owner != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+            return "replication is behind";
+        }
+        return checkpointer.isBehind()
+                ? "checkpoints are behind"
+                : context.host().getResourceShortage();
+    }
+
+    private static void redirectRequest(Request request, int ownerNodeId, long epoch) {
+        Responses.writeError(
+                request.session().getResponseBuffer(),
+                request.id(),
+                ErrorCode.NOT_OWNER,
+                "this node does not own the partition",
+                ownerNodeId,
+                epoch);
+    }
+}

@@ -1,0 +1,85 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.PartitionState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * The freshness of secondary keys, which every partition feeds. A source's proof names the last delta that it had
+ * produced for this partition at some instant; the proof holds here once that delta is applied.
+ */
+final class SecondaryFreshness implements Freshness {
+    private static final int MAX_WAITING_PROOFS = 8;
+
+    private record Proof(long round, long sourceOffset, long lastSequence) {}
+
+    private final SourceProofRounds rounds;
+    private final PartitionState state;
+    private final List<ArrayDeque<Proof>> waitingProofs = new ArrayList<>();
+    private final long[] confirmedRounds;
+    private final long[] confirmedOffsets;
+    private long confirmedRound = NEVER;
+    private long confirmedAtOffset = -1;
+
+    SecondaryFreshness(SourceProofRounds rounds, PartitionState state, int partitionCount) {
+        this.rounds = rounds;
+        this.state = state;
+        for (int source = 0; source < partitionCount; source++) {
+            waitingProofs.add(new ArrayDeque<>(MAX_WAITING_PROOFS));
+        }
+        confirmedRounds = new long[partitionCount];
+        Arrays.fill(confirmedRounds, NEVER);
+        confirmedOffsets = new long[partitionCount];
+    }
+
+    void addProof(int source, long round, long sourceOffset, long lastSequence) {
+        confirmSource(source);
+        ArrayDeque<Proof> proofs = waitingProofs.get(source);
+        if (proofs.size() == MAX_WAITING_PROOFS) {
+            // The oldest proofs stay, so that a replica that always lags still confirms some.
+            proofs.removeLast();
+        }
+        proofs.add(new Proof(round, sourceOffset, lastSequence));
+        confirmedAtOffset = -1;
+    }
+
+    @Override
+    public long requestRound() {
+        return rounds.requestRound();
+    }
+
+    @Override
+    public long getConfirmedRound() {
+        if (confirmedAtOffset != state.getOffset()) {
+            confirmedAtOffset = state.getOffset();
+            confirmedRound = Long.MAX_VALUE;
+            for (int source = 0; source < confirmedRounds.length; source++) {
+                confirmSource(source);
+                confirmedRound = Math.min(confirmedRound, confirmedRounds[source]);
+            }
+        }
+        return confirmedRound;
+    }
+
+    @Override
+    public long getFreshInstantNanos() {
+        return getConfirmedRound();
+    }
+
+    @Override
+    public boolean reflectsPosition(int partition, long offset) {
+        confirmSource(partition);
+        return Math.max(confirmedOffsets[partition], state.getDeliveredOffset(partition)) >= offset;
+    }
+
+    private void confirmSource(int source) {
+        ArrayDeque<Proof> proofs = waitingProofs.get(source);
+        while (!proofs.isEmpty() && proofs.getFirst().lastSequence() <= state.getDeliveredSequence(source)) {
+            Proof proof = proofs.removeFirst();
+            confirmedRounds[source] = Math.max(confirmedRounds[source], proof.round());
+            confirmedOffsets[source] = Math.max(confirmedOffsets[source], proof.sourceOffset());
+        }
+    }
+}

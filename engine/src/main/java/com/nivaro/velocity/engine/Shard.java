@@ -1,0 +1,251 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The partitions of one thread. The host passes in requests, peer frames and storage completions, then calls {@link
+ * #poll}, and then submits the log writes and sends the buffers. Every method is called on that one thread.
+ */
+public final class Shard implements AutoCloseable {
+    static final long NO_DEADLINE = Long.MAX_VALUE;
+
+    private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private final ShardContext context;
+    private final ShardHost host;
+    private final List<Replica> replicas = new ArrayList<>();
+    private final @Nullable Replica[] replicasByPartition;
+    private final int[] nodeIds;
+    private long nextClockNanos;
+    private long requestCount;
+
+    /** Read once per poll, after the first input. Staleness is never computed from it. */
+    private long inputNanos;
+
+    private boolean inputNanosValid;
+
+    public Shard(ShardConfig config, ShardHost host, List<RecoveredPartition> partitions) {
+        this.host = host;
+        long nowNanos = host.getMonotonicNanos();
+        SplittableRandom random = new SplittableRandom(config.randomSeed());
+        PeerMessenger messenger = new PeerMessenger(config, host);
+        SourceProofRounds rounds = new SourceProofRounds(config, messenger, random.nextLong(), nowNanos);
+        context = new ShardContext(config, host, messenger, new ClusterClock(nowNanos), rounds, random);
+        replicasByPartition = new Replica[config.layout().getPartitionCount()];
+        for (RecoveredPartition recovered : partitions) {
+            Replica replica = new Replica(context, recovered, nowNanos);
+            replicasByPartition[recovered.partition()] = replica;
+            replicas.add(replica);
+        }
+        replicas.sort(Comparator.comparingInt(Replica::getPartition));
+        nodeIds = config.layout().getNodes().stream().mapToInt(NodeAddress::id).toArray();
+        nextClockNanos = nowNanos;
+    }
+
+    /**
+     * Returns the first multiple of {@code intervalNanos} after {@code nanos}. Periodic work that is scheduled this way
+     * falls due together on all shards of a node, and so shares wake-ups and socket writes.
+     */
+    static long getNextMultiple(long nanos, long intervalNanos) {
+        return nanos - Math.floorMod(nanos, intervalNanos) + intervalNanos;
+    }
+
+    /**
+     * Handles one client frame, without its length prefix, and keeps no reference to it.
+     *
+     * @throws MalformedDataException if the frame is not a request; the host closes the connection
+     */
+    public void receiveRequest(ClientSession session, ByteReader frame) {
+        FrameType type = FrameType.read(frame);
+        long requestId = frame.readVarLong();
+        int partition = frame.readVarInt();
+        long timeoutMillis = Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS);
+        Request request = new Request(session, requestId, getInputNanos() + timeoutMillis * 1_000_000);
+        requestCount++;
+        try {
+            switch (type) {
+                case APPEND, BIND, DECIDE -> getReplica(partition).receiveWrite(type, request, frame);
+                case READ_AGGREGATES, READ_EVENT, READ_BINDING, READ_OUTCOME, READ_OUTCOME_FEED ->
+                    getReplica(partition).getReads().receiveRead(type, request, frame, host.getMonotonicNanos());
+                case PING -> request.answerEmpty();
+                case STATUS -> request.answer(getStatus()::write);
+                case CHECKPOINT -> getReplica(partition).requestCheckpoint(request);
+                case ACCEPT_DATA_LOSS -> {
+                    getReplica(partition).getRaft().acceptDataLoss();
+                    request.answerEmpty();
+                }
+                case HELLO, WELCOME, OWNER_CHANGED, RESPONSE ->
+                    throw new MalformedDataException("frame type %s is not a request".formatted(type));
+            }
+        } catch (VelocityException exception) {
+            request.refuse(exception.getCode(), String.valueOf(exception.getMessage()));
+        } catch (MalformedDataException exception) {
+            request.refuse(ErrorCode.INVALID_INPUT, "malformed request: " + exception.getMessage());
+        }
+    }
+
+    /**
+     * Handles one frame from another node or shard, without its length prefix, and keeps no reference to it.
+     *
+     * @throws MalformedDataException if the frame is invalid; the host closes the connection
+     */
+    public void receivePeerFrame(ByteReader frame) {
+        PeerMessageType type = PeerMessageType.read(frame);
+        int fromNodeId = frame.readVarInt();
+        int partition = context.readPartition(frame);
+        if (Arrays.binarySearch(nodeIds, fromNodeId) < 0) {
+            throw new MalformedDataException("node id=%d is not in the cluster".formatted(fromNodeId));
+        }
+        Replica replica = replicasByPartition[partition];
+        if (replica == null) {
+            requireReplicaIndex(partition, context.config().nodeId());
+            context.messenger().forwardMessage(type, fromNodeId, partition, frame);
+            return;
+        }
+        switch (type) {
+            case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, getInputNanos());
+            case CLOCK ->
+                context.clock()
+                        .addSample(
+                                requireReplicaIndex(partition, fromNodeId), frame.readLong(), host.getMonotonicNanos());
+            case DELTA_BATCH -> replica.receiveDeltaBatch(fromNodeId, frame, getInputNanos());
+            case DELTA_ACKNOWLEDGEMENT -> replica.receiveDeltaAcknowledgement(fromNodeId, frame, getInputNanos());
+            case SOURCE_PROOF_REQUEST -> replica.getSourceProofResponder().receiveRequest(fromNodeId, frame);
+            case SOURCE_PROOF -> context.sourceProofRounds().receiveProof(context, frame, replicas);
+        }
+    }
+
+    /** Reports that this shard's log writes are durable through {@code sequence}. */
+    public void onLogDurable(long sequence) {
+        for (Replica replica : replicas) {
+            replica.getRaft().onDurable(sequence);
+        }
+    }
+
+    public void onPeerDisconnected(int nodeId) {
+        for (Replica replica : replicas) {
+            replica.getRaft().onPeerDisconnected(nodeId, getInputNanos());
+        }
+    }
+
+    /** Starts a checkpoint of every partition that has changed, so that the log can shrink. */
+    public void requestCheckpoints() {
+        replicas.forEach(replica -> replica.getCheckpointer().requestCheckpoint());
+    }
+
+    /** Does all work that is due. Returns the monotonic instant at which to call it again if no input arrives. */
+    public long poll() {
+        long nowNanos = host.getMonotonicNanos();
+        inputNanosValid = false;
+        if (nowNanos >= nextClockNanos) {
+            sendClock();
+            nextClockNanos = getNextMultiple(nowNanos, CLOCK_INTERVAL_NANOS);
+        }
+        long deadline = Math.min(nextClockNanos, context.sourceProofRounds().poll(nowNanos));
+        for (Replica replica : replicas) {
+            deadline = Math.min(deadline, replica.poll(nowNanos));
+        }
+        return deadline;
+    }
+
+    /** Returns the known owners of this shard's partitions. */
+    public List<PartitionOwner> getOwners() {
+        return replicas.stream()
+                .map(replica -> new PartitionOwner(
+                        replica.getPartition(),
+                        replica.getRaft().getOwnerNodeId(),
+                        replica.getRaft().getEpoch()))
+                .filter(owner -> owner.nodeId() != NodeAddress.NO_NODE)
+                .toList();
+    }
+
+    /** Returns whether every replica knows its owner and has recently been proven current. */
+    public boolean isServing() {
+        long nowNanos = host.getMonotonicNanos();
+        return replicas.stream().allMatch(replica -> replica.isServing(nowNanos));
+    }
+
+    /** Hands ownership over to other nodes and stops seeking it. */
+    public void beginShutdown() {
+        replicas.forEach(replica -> replica.getRaft().setShuttingDown());
+    }
+
+    public boolean ownsPartitions() {
+        return replicas.stream().anyMatch(replica -> replica.getRaft().isOwner());
+    }
+
+    /** Frees the partitions' memory. No checkpoint may still be reading it. */
+    @Override
+    public void close() {
+        replicas.forEach(Replica::close);
+    }
+
+    private long getInputNanos() {
+        if (!inputNanosValid) {
+            inputNanos = host.getMonotonicNanos();
+            inputNanosValid = true;
+        }
+        return inputNanos;
+    }
+
+    private Replica getReplica(int partition) {
+        Replica replica = partition < replicasByPartition.length ? replicasByPartition[partition] : null;
+        if (replica == null) {
+            throw new VelocityException(
+                    ErrorCode.WRONG_SHARD, "this shard holds no replica of partition=%d".formatted(partition));
+        }
+        return replica;
+    }
+
+    private int requireReplicaIndex(int partition, int nodeId) {
+        int index = context.findReplicaIndex(partition, nodeId);
+        if (index < 0) {
+            throw new MalformedDataException(
+                    "node id=%d holds no replica of partition=%d".formatted(nodeId, partition));
+        }
+        return index;
+    }
+
+    /** Samples go to every replica, this one included, because shard counts can differ between nodes. */
+    private void sendClock() {
+        for (Replica replica : replicas) {
+            for (NodeAddress node : context.getLayout().getReplicas(replica.getPartition())) {
+                context.messenger()
+                        .beginMessage(PeerMessageType.CLOCK, node.id(), replica.getPartition())
+                        .writeLong(host.getWallMillis());
+                context.messenger().endMessage();
+            }
+        }
+    }
+
+    private ShardStatus getStatus() {
+        long nowNanos = host.getMonotonicNanos();
+        Map<String, Long> counters = new TreeMap<>();
+        counters.put("request_count", requestCount);
+        for (Replica replica : replicas) {
+            counters.merge("key_count", replica.getState().getKeyCount(), Long::sum);
+            counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
+            counters.merge("uncheckpointed_bytes", replica.getState().getUncheckpointedBytes(), Long::sum);
+        }
+        host.addCounters(counters);
+        return new ShardStatus(
+                replicas.stream().map(replica -> replica.getStatus(nowNanos)).toList(), counters);
+    }
+}

@@ -1,0 +1,58 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/** Answers {@link SourceProofRounds} for one source replica. A proof is a linearizable read of its outbox numbers. */
+final class SourceProofResponder {
+    private static final int MAX_WAITING_REQUESTS = 4096;
+
+    private record ProofRequest(
+            int nodeId, long incarnation, long round, List<Integer> destinations, long requiredRaftRound) {}
+
+    private final ShardContext context;
+    private final int partition;
+    private final RaftReplica raft;
+    private final ArrayDeque<ProofRequest> requests = new ArrayDeque<>();
+
+    SourceProofResponder(ShardContext context, int partition, RaftReplica raft) {
+        this.context = context;
+        this.partition = partition;
+        this.raft = raft;
+    }
+
+    void receiveRequest(int fromNodeId, ByteReader body) {
+        long incarnation = body.readLong();
+        long round = body.readLong();
+        List<Integer> destinations = body.readList(context::readPartition);
+        if (destinations.isEmpty()) {
+            throw new MalformedDataException("a source proof request names no destination");
+        }
+        if (requests.size() == MAX_WAITING_REQUESTS) {
+            requests.remove();
+        }
+        requests.add(new ProofRequest(fromNodeId, incarnation, round, destinations, raft.requestFreshnessRound()));
+    }
+
+    void sendProofs(PartitionState state) {
+        while (!requests.isEmpty() && requests.getFirst().requiredRaftRound() <= raft.getConfirmedRound()) {
+            ProofRequest request = requests.remove();
+            ByteWriter body = context.messenger()
+                    .beginMessage(
+                            PeerMessageType.SOURCE_PROOF,
+                            request.nodeId(),
+                            request.destinations().getFirst());
+            body.writeLong(request.incarnation()).writeLong(request.round());
+            body.writeVarLong(partition).writeVarLong(state.getOffset());
+            for (int destination : request.destinations()) {
+                body.writeVarLong(state.getLastDeltaSequence(destination));
+            }
+            context.messenger().endMessage();
+        }
+    }
+}
