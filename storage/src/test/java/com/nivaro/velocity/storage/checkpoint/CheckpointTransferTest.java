@@ -1,0 +1,172 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class CheckpointTransferTest {
+    private static final long NO_FAULT = Long.MAX_VALUE;
+    private static final int RECORD_COUNT = 50_000;
+
+    private StoreFixture source;
+    private StoreFixture target;
+    private long receivedBytes;
+    private IOException senderFailure;
+
+    @BeforeEach
+    void openStores(@TempDir Path directory) throws IOException {
+        source = new StoreFixture(directory.resolve("source"), RECORD_COUNT);
+        target = new StoreFixture(directory.resolve("target"), RECORD_COUNT);
+        source.writeCheckpointsThrough(3);
+        target.writeCheckpointsThrough(1);
+    }
+
+    @AfterEach
+    void closeStores() {
+        source.close();
+        target.close();
+    }
+
+    @Test
+    void replacesStoreWhileLookupsRun() throws Exception {
+        var isFinished = new AtomicBoolean();
+        var lookups = new FutureTask<>(() -> {
+            for (int i = 0; !isFinished.get(); i = (i + 1) % RECORD_COUNT) {
+                assertThat(target.store.readRecords(List.of(StoreFixture.createKey(1, i))))
+                        .doesNotContainNull();
+            }
+            return null;
+        });
+        Thread.ofPlatform().daemon().start(lookups);
+        assertThat(transferCheckpoint(3, NO_FAULT).point().index()).isEqualTo(3);
+        isFinished.set(true);
+        lookups.get();
+
+        assertThat(senderFailure).isNull();
+        target.assertStateAt(3);
+        assertThat(target.findFiles("store-.*|incoming")).hasSize(1);
+        assertThat(source.findFiles("outgoing-.*")).isEmpty();
+        target.writeCheckpointsThrough(4);
+        target.reopenStore();
+        target.assertStateAt(4);
+    }
+
+    @Test
+    void refusesCheckpointOlderThanMinimumIndexOrOwnCheckpoint() throws Exception {
+        assertThat(transferCheckpoint(4, NO_FAULT)).isNull();
+        target.writeCheckpointsThrough(4);
+        assertThat(transferCheckpoint(0, NO_FAULT)).isNull();
+        target.assertStateAt(4);
+    }
+
+    @Test
+    void resumesPinnedSnapshotAfterCorruptedStreamAndRestart() throws Exception {
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, 4_500_000));
+        target.assertStateAt(1);
+        target.reopenStore();
+        source.writeCheckpointsThrough(4);
+
+        transferCheckpoint(2, NO_FAULT);
+
+        assertThat(receivedBytes).isLessThan(2_500_000);
+        target.assertStateAt(3);
+    }
+
+    @Test
+    void resumesFromRestartedSenderAndReplacesDamagedPartialFile() throws Exception {
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, 4_500_000));
+        StoreFixture.flipByte(target.findFiles("filter-.*").getFirst(), 5);
+        source.reopenStore();
+        source.writeCheckpointsThrough(4);
+
+        transferCheckpoint(2, NO_FAULT);
+
+        target.assertStateAt(4);
+    }
+
+    @Test
+    void rejectsDamagedCheckpointAndMarksOnlyTheSender() throws Exception {
+        StoreFixture.flipByte(source.findFiles(".*\\.sst").getFirst(), 500_000);
+
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, NO_FAULT));
+
+        assertThat(senderFailure).isInstanceOf(DamagedStoreException.class);
+        source.reopenStore();
+        assertThat(source.store.wasDamaged()).isTrue();
+        target.reopenStore();
+        target.assertStateAt(1);
+    }
+
+    @Test
+    void rejectsInvalidFileNamesAndSizes() throws IOException {
+        for (TransferFile file : List.of(
+                new TransferFile("../manifest", 1),
+                new TransferFile("records/..", 1),
+                new TransferFile("records/../../manifest", 1),
+                new TransferFile(target.getRoot().resolve("manifest").toString(), 1),
+                new TransferFile("manifest", -1),
+                new TransferFile("manifest", Long.MAX_VALUE))) {
+            var listing = new ByteArrayOutputStream();
+            new TransferStream(InputStream.nullInputStream(), listing)
+                    .sendMessage(new ByteWriter()
+                            .writeList(List.of(file), TransferFile::writeTo)
+                            .toByteArray());
+            assertThatIOException()
+                    .isThrownBy(() -> target.store.receiveCheckpoint(
+                            new ByteArrayInputStream(listing.toByteArray()), OutputStream.nullOutputStream(), 0))
+                    .withMessageContaining("malformed");
+        }
+        assertThat(Files.exists(target.getRoot().resolve("incoming"))).isFalse();
+        target.assertStateAt(1);
+    }
+
+    /** Runs both ends over pipes, and corrupts the byte at {@code faultOffset} of what the receiver reads. */
+    private StoredCheckpoint transferCheckpoint(long minimumIndex, long faultOffset) throws Exception {
+        Pipe requests = Pipe.open();
+        Pipe responses = Pipe.open();
+        senderFailure = null;
+        receivedBytes = 0;
+        Thread sender = Thread.ofPlatform().start(() -> {
+            try (var input = Channels.newInputStream(requests.source());
+                    var output = Channels.newOutputStream(responses.sink())) {
+                source.store.sendCheckpoint(input, output);
+            } catch (IOException failure) {
+                senderFailure = failure;
+            }
+        });
+        try (var output = Channels.newOutputStream(requests.sink());
+                var input = new FilterInputStream(Channels.newInputStream(responses.source())) {
+                    @Override
+                    public int read(byte[] buffer, int offset, int length) throws IOException {
+                        int count = in.read(buffer, offset, length);
+                        if (receivedBytes <= faultOffset && faultOffset < receivedBytes + count) {
+                            buffer[offset + (int) (faultOffset - receivedBytes)] ^= 1;
+                        }
+                        receivedBytes += count;
+                        return count;
+                    }
+                }) {
+            return target.store.receiveCheckpoint(input, output, minimumIndex);
+        } finally {
+            sender.join();
+        }
+    }
+}

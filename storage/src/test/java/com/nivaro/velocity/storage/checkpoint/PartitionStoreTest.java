@@ -1,0 +1,160 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.raft.LogPoint;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionStoreTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void keepsStateAcrossRestartsCompactionsAndFilterStages() throws IOException {
+        try (var fixture = new StoreFixture(directory, 6_000)) {
+            fixture.reopenStore();
+            assertThat(fixture.store.getCheckpoint()).isNull();
+            for (int index : new int[] {1, 2, 3, 11, 12, 25}) {
+                fixture.writeCheckpointsThrough(index);
+                fixture.assertStateAt(index);
+                fixture.reopenStore();
+                assertThat(fixture.store.wasDamaged()).isFalse();
+                fixture.assertStateAt(index);
+            }
+            assertThat(fixture.findFiles("window-.*")).hasSize(StoreFixture.WINDOW_COUNT);
+            assertThat(IntStream.range(0, 6_000)).allMatch(i -> fixture.store.mayContain(StoreFixture.createKey(7, i)));
+            assertThat(IntStream.range(0, 100_000)
+                            .filter(i -> fixture.store.mayContain(StoreFixture.createKey(99, i)))
+                            .count())
+                    .isLessThan(500);
+        }
+    }
+
+    @Test
+    void storesCutWithoutRecordsAndChunksOfAnySize() throws IOException {
+        List<byte[]> chunks = List.of(new byte[0], new byte[1 << 20], new byte[] {5});
+        byte[] metadata = new byte[3 << 20];
+        try (var fixture = new StoreFixture(directory, 0);
+                var records = new RecordGeneration(1)) {
+            fixture.store.writeCheckpoint(LogPoint.EMPTY, new CheckpointCut(records, chunks, 10, 9, metadata));
+            fixture.reopenStore();
+            List<byte[]> replayed = new ArrayList<>();
+            fixture.store.replayWindowChunks(replayed::add);
+            assertThat(replayed).containsExactlyElementsOf(chunks);
+            assertThat(fixture.store.getCheckpoint().metadata()).isEqualTo(metadata);
+        }
+    }
+
+    @Test
+    void ignoresCheckpointThatIsNotNewer() throws IOException {
+        try (var fixture = new StoreFixture(directory, 10)) {
+            fixture.writeCheckpointsThrough(2);
+            fixture.writeCheckpoint(2);
+            fixture.writeCheckpoint(1);
+            fixture.assertStateAt(2);
+        }
+    }
+
+    @Test
+    void showsNothingOfFailedCheckpointAndSucceedsOnRetry() throws IOException {
+        try (var fixture = new StoreFixture(directory, 40_000)) {
+            for (int index = 1; index <= 2; index++) {
+                // A non-empty directory under the temporary name makes the last step of the checkpoint fail.
+                Path obstacle = fixture.getRoot().resolve("manifest.tmp");
+                Files.createDirectories(obstacle.resolve("child"));
+                int failingIndex = index;
+                assertThatIOException().isThrownBy(() -> fixture.writeCheckpoint(failingIndex));
+                assertThat(fixture.getIndex()).isEqualTo(index - 1);
+                assertThat(fixture.store.readRecords(List.of(StoreFixture.createKey(index, 0))))
+                        .containsOnlyNulls();
+                Directories.deleteRecursively(obstacle);
+                fixture.writeCheckpoint(index);
+            }
+            fixture.reopenStore();
+            fixture.assertStateAt(2);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest", "window-9", "hashes-9", "filter-.*", ".*\\.sst", "MANIFEST-.*", "CURRENT"})
+    void resetsPartitionWhenFileIsMissingTruncatedOrCorrupt(String nameRegex) throws IOException {
+        for (int damageKind = 0; damageKind < 3; damageKind++) {
+            try (var fixture = new StoreFixture(directory.resolve("case-" + damageKind), 2_000)) {
+                fixture.writeCheckpointsThrough(9);
+                fixture.closeStorage();
+                Path path = fixture.findFiles(nameRegex).getLast();
+                byte[] content = Files.readAllBytes(path);
+                switch (damageKind) {
+                    case 0 -> Files.delete(path);
+                    case 1 -> Files.write(path, Arrays.copyOf(content, content.length - 9));
+                    default -> StoreFixture.flipByte(path, content.length - 5);
+                }
+                fixture.reopenStore();
+                assertResetAndUsable(fixture);
+            }
+        }
+    }
+
+    @Test
+    void recordsDamageFoundByLookupForNextOpen() throws IOException {
+        try (var fixture = new StoreFixture(directory, 20_000)) {
+            fixture.writeCheckpointsThrough(1);
+            StoreFixture.flipByte(fixture.findFiles(".*\\.sst").getFirst(), 200_000);
+            fixture.reopenStore();
+            assertThat(fixture.store.wasDamaged()).isFalse();
+            List<byte[]> keys = IntStream.range(0, 20_000)
+                    .mapToObj(i -> StoreFixture.createKey(1, i))
+                    .toList();
+            assertThatThrownBy(() -> fixture.store.readRecords(keys)).isInstanceOf(DamagedStoreException.class);
+            fixture.reopenStore();
+            assertResetAndUsable(fixture);
+        }
+    }
+
+    @Test
+    void recordsDamageFoundByCompactionForNextOpen() throws IOException {
+        try (var fixture = new StoreFixture(directory, 5_000)) {
+            fixture.writeCheckpointsThrough(1);
+            StoreFixture.flipByte(fixture.findFiles(".*\\.sst").getFirst(), 50_000);
+            assertThatThrownBy(() -> fixture.writeCheckpointsThrough(5_000)).isInstanceOf(DamagedStoreException.class);
+            fixture.reopenStore();
+            assertResetAndUsable(fixture);
+        }
+    }
+
+    @Test
+    void refusesNewerFormatWithoutResetting() throws IOException {
+        try (var fixture = new StoreFixture(directory, 1)) {
+            fixture.writeCheckpointsThrough(1);
+            ChunkFile.writeChunks(
+                    fixture.getRoot().resolve("manifest"),
+                    List.of(new ByteWriter().writeInt(2).toByteArray()),
+                    new Pacer(1 << 30));
+            assertThatIOException().isThrownBy(fixture::reopenStore).withMessageContaining("format version 2");
+            assertThat(fixture.findFiles("window-1")).hasSize(1);
+        }
+    }
+
+    private static void assertResetAndUsable(StoreFixture fixture) throws IOException {
+        assertThat(fixture.store.wasDamaged()).isTrue();
+        assertThat(fixture.store.getCheckpoint()).isNull();
+        assertThat(fixture.getRoot().resolveSibling("partition-0.damaged")).isNotEmptyDirectory();
+        fixture.writeCheckpointsThrough(1);
+        fixture.assertStateAt(1);
+    }
+}
