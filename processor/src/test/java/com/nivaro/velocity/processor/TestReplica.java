@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,7 +105,11 @@ final class TestReplica implements AutoCloseable {
 
     void applyEntry(ByteWriter entry, @Nullable AnswerSink sink) {
         log.add(entry.toByteArray());
-        state.applyEntry(EPOCH, log.getLast(), 1, sink);
+        try {
+            state.applyEntry(EPOCH, log.getLast(), 1, sink);
+        } catch (VelocityException | MalformedDataException exception) {
+            throw new AssertionError("a logged command was refused at apply", exception);
+        }
     }
 
     /** Begins a checkpoint, or completes the one that has begun. */

@@ -1,0 +1,104 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class CheckpointTest {
+    private static final long NOW = 1_700_000_000_000L;
+    private static final Schema SCHEMA = Requests.loadExampleSchema();
+
+    private final Requests requests = new Requests(SCHEMA, 0);
+    private final TestReplica replica = new TestReplica(SCHEMA, 0, 1, 1);
+
+    @AfterEach
+    void closeReplica() {
+        replica.close();
+    }
+
+    @Test
+    void cutsOnlyTheUnexpiredChangesSinceThePreviousCheckpoint() {
+        PartitionState state = replica.getState();
+        append(replica, "e1", NOW - 1000, 1);
+        assertThat(state.getUncheckpointedBytes()).isPositive();
+        assertThat(state.beginCheckpoint().windowExpiryTime()).isEqualTo(NOW + 299_000);
+        assertThat(state.getUncheckpointedBytes()).isZero();
+        assertThatThrownBy(state::beginCheckpoint).isInstanceOf(IllegalStateException.class);
+        state.completeCheckpoint();
+        append(replica, "e2", NOW - 300_000, 1);
+        CheckpointCut cut = state.beginCheckpoint();
+        assertThat(cut.records().getRecordCount()).isEqualTo(1);
+        assertThat(cut.windowChunks()).isEmpty();
+        assertThat(cut.logTime()).isEqualTo(NOW);
+    }
+
+    @Test
+    void restoresWindowsFromSeveralChunks() {
+        for (int index = 0; index < 25_000; index++) {
+            append(replica, "e" + index, NOW - index, 2);
+        }
+        replica.advanceCheckpoint();
+        replica.advanceCheckpoint();
+        replica.restartReplica(2);
+        assertThat(Answers.readAppend(append(replica, "last", NOW, 1)).aggregates())
+                .containsExactly(25_001L, 50_001L);
+        assertThat(replica.getState().getKeyCount()).isEqualTo(1);
+    }
+
+    @Test
+    void refusesACheckpointOfAnotherSchemaPartitionCountOrFormat() {
+        byte[] metadata = replica.getState().beginCheckpoint().metadata();
+        Schema other = Schema.parse("streams: {s: {fields: {k: string}, primary_key: k}}", "other.yaml");
+        assertThatThrownBy(() -> new PartitionState(other, 0, 1, 1, metadata)).hasMessageContaining("another schema");
+        assertThatThrownBy(() -> new PartitionState(SCHEMA, 0, 2, 1, metadata))
+                .hasMessageContaining("expected partition 0 of 2");
+        metadata[0]++;
+        assertThatThrownBy(() -> new PartitionState(SCHEMA, 0, 1, 1, metadata))
+                .hasMessageContaining("format version=2");
+    }
+
+    @Test
+    void detectsADivergedReplicaAtTheSecondDigestCommand() {
+        try (TestReplica follower = new TestReplica(SCHEMA, 0, 1, 2)) {
+            append(replica, "e1", NOW, 1);
+            append(follower, "e1", NOW, 2);
+            ByteWriter first = writeDigestEntry();
+            replica.applyAsOwner(first);
+            follower.applyEntry(first, null);
+            follower.advanceCheckpoint();
+            follower.advanceCheckpoint();
+            follower.restartReplica(3);
+            assertThatThrownBy(() -> follower.applyEntry(writeDigestEntry(), null))
+                    .isInstanceOf(IllegalStateException.class)
+                    .hasMessageContaining("diverged: at offset=2");
+        }
+    }
+
+    @Test
+    void acceptsADigestCommandProposedWhileAnotherWasInFlight() {
+        append(replica, "e1", NOW, 1);
+        ByteWriter first = writeDigestEntry();
+        ByteWriter second = writeDigestEntry();
+        replica.applyAsOwner(first);
+        replica.applyAsOwner(second);
+        assertThat(replica.getState().getOffset()).isEqualTo(3);
+    }
+
+    private ByteWriter writeDigestEntry() {
+        ByteWriter entry = TestReplica.beginEntry(NOW);
+        replica.getState().writeDigestCommand(entry);
+        return entry;
+    }
+
+    private ByteReader append(TestReplica target, String id, long time, long amount) {
+        byte[] body = requests.encodeAppend(id, "c1", time, Map.of("merchant", "m1", "amount", amount));
+        return target.executeWrite(FrameType.APPEND, body, NOW);
+    }
+}

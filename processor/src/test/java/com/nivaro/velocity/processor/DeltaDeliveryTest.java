@@ -1,0 +1,133 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class DeltaDeliveryTest {
+    private static final long NOW = 1_700_000_000_000L;
+    private static final Schema SCHEMA = Schema.parse("""
+            streams:
+              transactions:
+                fields: {card: string, merchant: string, device: {type: string, optional: true}}
+                primary_key: card
+                aggregates:
+                  merchant: {count: {function: count, window: 5m}}
+                  device: {count: {function: count, window: 5m}}
+            """, "test.yaml");
+
+    private final Requests requests = new Requests(SCHEMA, 0);
+    private final TestReplica replica = new TestReplica(SCHEMA, 0, 1, 1);
+
+    @AfterEach
+    void closeReplica() {
+        replica.close();
+    }
+
+    @Test
+    void skipsRepeatedDeltasAndIgnoresABatchAfterAGap() {
+        appendEvents(3, Map.of("merchant", "m"));
+        deliver(writeBatch(1, 1000));
+        assertThat(readMerchantCount()).isZero();
+        deliver(writeBatch(0, 1));
+        deliver(writeBatch(0, 1));
+        assertThat(readMerchantCount()).isEqualTo(1);
+        deliver(writeBatch(0, 1000));
+        deliver(writeBatch(3, 1000));
+        assertThat(readMerchantCount()).isEqualTo(3);
+        assertThat(replica.getState().getDeliveredSequence(0)).isEqualTo(3);
+        assertThat(replica.getState().getDeliveredOffset(0)).isEqualTo(3);
+    }
+
+    @Test
+    void neverSplitsTheDeltasOfOneCommand() {
+        appendEvents(200, Map.of("merchant", "m", "device", "d"));
+        for (int maxBytes = 1; maxBytes < 4000; maxBytes += 7) {
+            DeltaBatchHeader header = DeltaBatchHeader.read(new ByteReader(writeBatch(0, maxBytes)));
+            long commandBytes = replica.getState().getOutboxBytes() / 200;
+            assertThat(header).isEqualTo(new DeltaBatchHeader(0, 1, 2L * Math.clamp(maxBytes / commandBytes, 1, 200)));
+        }
+    }
+
+    @Test
+    void keepsALargeBacklogThroughTrimsAndARestart() {
+        appendEvents(3000, Map.of("merchant", "m"));
+        deliver(writeBatch(0, 10_000));
+        long deliveredSequence = replica.getState().getDeliveredSequence(0);
+        trim(deliveredSequence);
+        trim(1);
+        replica.advanceCheckpoint();
+        replica.advanceCheckpoint();
+        byte[] backlog = writeBatch(0, Integer.MAX_VALUE);
+        replica.restartReplica(2);
+        assertThat(replica.getState().getTrimmedSequence(0)).isEqualTo(deliveredSequence);
+        assertThat(writeBatch(deliveredSequence, Integer.MAX_VALUE)).isEqualTo(backlog);
+        deliver(backlog);
+        trim(3000);
+        assertThat(readMerchantCount()).isEqualTo(3000);
+        assertThat(replica.getState().getOutboxBytes()).isZero();
+    }
+
+    @Test
+    void leavesTheEntryUnchangedOrAppliesWhenABatchIsMutated() {
+        appendEvents(3, Map.of("merchant", "m", "device", "d"));
+        byte[] valid = writeBatch(0, 1000);
+        int refusalCount = 0;
+        for (int index = 0; index < valid.length; index++) {
+            for (int value : List.of(0, 1, 5, 0x7F, 0x80, 0xFF)) {
+                byte[] batch = valid.clone();
+                batch[index] = (byte) value;
+                try (TestReplica destination = new TestReplica(SCHEMA, 0, 1, 1)) {
+                    ByteWriter entry = TestReplica.beginEntry(NOW);
+                    try {
+                        destination.getState().writeDeliverCommand(new ByteReader(batch), entry);
+                    } catch (MalformedDataException exception) {
+                        assertThat(entry.toByteArray())
+                                .isEqualTo(TestReplica.beginEntry(NOW).toByteArray());
+                        refusalCount++;
+                    }
+                    destination.applyAsOwner(entry);
+                }
+            }
+        }
+        assertThat(refusalCount).isGreaterThan(valid.length);
+    }
+
+    private void appendEvents(int count, Map<String, ?> fields) {
+        for (int index = 0; index < count; index++) {
+            replica.executeWrite(FrameType.APPEND, requests.encodeAppend("e" + index, "c", null, fields), NOW);
+        }
+    }
+
+    private byte[] writeBatch(long afterSequence, int maxBytes) {
+        ByteWriter batch = new ByteWriter();
+        replica.getState().writeDeltaBatch(0, afterSequence, maxBytes, batch);
+        return batch.toByteArray();
+    }
+
+    private void deliver(byte[] batch) {
+        ByteWriter entry = TestReplica.beginEntry(NOW);
+        replica.getState().writeDeliverCommand(new ByteReader(batch), entry);
+        assertThat(replica.applyAsOwner(entry)).hasSize(1);
+    }
+
+    private void trim(long sequence) {
+        ByteWriter entry = TestReplica.beginEntry(NOW);
+        replica.getState().writeTrimCommand(new long[] {sequence}, entry);
+        assertThat(replica.applyAsOwner(entry)).hasSize(1);
+    }
+
+    private long readMerchantCount() {
+        byte[] body = requests.encodeAggregatesRead(1, "m", false);
+        return (Long) Answers.readAggregates(replica.executeRead(FrameType.READ_AGGREGATES, body, NOW))
+                .getFirst();
+    }
+}
