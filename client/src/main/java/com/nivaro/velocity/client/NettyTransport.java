@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.epoll.Epoll;
@@ -18,10 +19,11 @@ public final class NettyTransport {
     private NettyTransport() {}
 
     public static EventLoopGroup createEventLoopGroup(int threadCount, ThreadFactory threadFactory) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount,
-                threadFactory,
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, createHandlerFactory());
+    }
+
+    public static IoHandlerFactory createHandlerFactory() {
+        return Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     }
 
     public static Class<? extends Channel> getChannelClass() {

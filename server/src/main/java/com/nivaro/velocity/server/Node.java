@@ -1,0 +1,209 @@
+package com.nivaro.velocity.server;
+
+import com.nivaro.velocity.engine.RecoveredPartition;
+import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.server.config.DataDirectory;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.network.Acceptor;
+import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.network.NodeHello;
+import com.nivaro.velocity.server.network.PeerAddresses;
+import com.nivaro.velocity.server.network.ShardThread;
+import com.nivaro.velocity.server.storage.CheckpointTransfers;
+import com.nivaro.velocity.server.storage.NodeRecovery;
+import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
+import com.nivaro.velocity.server.storage.ReplicaStorage;
+import com.nivaro.velocity.server.storage.StorageThreads;
+import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
+import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import io.netty.util.ResourceLeakDetector;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A running node: its storage, shard threads and listeners. */
+public final class Node implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
+
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(5);
+
+    /** After the handover, clients learn the new owners from this node before it closes their connections. */
+    private static final Duration REDIRECT_PERIOD = Duration.ofMillis(50);
+
+    private static final Duration FAST_TASK_INTERVAL = Duration.ofMillis(20);
+    private static final Duration SLOW_TASK_INTERVAL = Duration.ofSeconds(1);
+    private static final int PERIODIC_THREAD_COUNT = 3;
+    private static final int BLOCK_CACHE_BUDGET_DIVISOR = 16;
+
+    private final NodeConfig config;
+    private final List<ShardThread> shards = new ArrayList<>();
+
+    /** Closed in reverse order of opening. */
+    private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+    private Node(NodeConfig config) {
+        this.config = config;
+    }
+
+    /**
+     * Recovers the node's data and starts listening. The node serves once it has reached its peers.
+     *
+     * @throws ConfigException if the configuration is invalid or does not match the data directory
+     * @throws IOException if a file or a port is unusable
+     */
+    public static Node start(Path configFile) throws IOException {
+        Node node = new Node(NodeConfig.load(configFile));
+        try {
+            node.openResources();
+        } catch (IOException | RuntimeException failure) {
+            node.closeResources();
+            throw failure;
+        }
+        return node;
+    }
+
+    /** Returns whether every replica on this node knows its owner and is current. */
+    public boolean isServing() {
+        return shards.stream().allMatch(ShardThread::isServing);
+    }
+
+    /** Hands ownership over to other nodes, for a bounded time, and stops. */
+    @Override
+    public synchronized void close() {
+        if (!resources.isEmpty()) {
+            handOverPartitions();
+            closeResources();
+            LOGGER.info("node {} has stopped", config.nodeId());
+        }
+    }
+
+    private void openResources() throws IOException {
+        long startNanos = System.nanoTime();
+        ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        Schema schema = Schema.parse(config.schemaText(), config.schemaFile().toString());
+        NodeIdentity identity = NodeIdentity.fromConfig(config);
+        DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
+        long blockCacheBytes = Math.max(
+                CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
+        CheckpointStorage storage = register(new CheckpointStorage(
+                directory.getStateDirectory(), CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes)));
+        Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, schema, storage);
+        WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints));
+
+        NetworkContext context = new NetworkContext(
+                config,
+                schema.getDescriptor(),
+                new NodeHello(config, identity.computeClusterFingerprint()),
+                new PeerAddresses(config.layout().getNodes()));
+        ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
+        startPeriodicTasks(monitor, context.addresses());
+        for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
+            shards.add(new ShardThread(shardIndex, context, log, monitor));
+        }
+        register(() -> shards.forEach(ShardThread::closeShard));
+        StorageThreads threads =
+                register(new StorageThreads(config.getPartitions().size(), config.shardCount()));
+        CheckpointTransfers transfers = new CheckpointTransfers(context, checkpoints.partitions(), threads);
+        register(() -> shards.forEach(ShardThread::stopThread));
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            buildShard(shardIndex, checkpoints, log, threads, transfers);
+        }
+        register(new Acceptor(context, shards, transfers::serveTransfer)).startListening();
+        shards.forEach(ShardThread::startThread);
+        LOGGER.info(
+                "node {} listens on {} with {} shards; start-up took {} ms",
+                config.nodeId(),
+                config.listenAddress(),
+                shards.size(),
+                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    private void buildShard(
+            int shardIndex,
+            Checkpoints checkpoints,
+            WriteAheadLog log,
+            StorageThreads threads,
+            CheckpointTransfers transfers) {
+        ShardThread shard = shards.get(shardIndex);
+        List<RecoveredPartition> partitions = new ArrayList<>();
+        for (int partition : config.layout().getPartitions(config.nodeId(), shardIndex, shards.size())) {
+            ReplicaStorage storage = new ReplicaStorage(
+                    Objects.requireNonNull(checkpoints.partitions().get(partition)),
+                    shard.getLog().openPartition(partition),
+                    threads,
+                    transfers,
+                    shard::executeTask);
+            RestoredCheckpoint state =
+                    Objects.requireNonNull(checkpoints.states().get(partition));
+            partitions.add(new RecoveredPartition(partition, state, log.takeRecoveredLog(partition), storage));
+        }
+        shard.buildShard(partitions, shards);
+    }
+
+    private void startPeriodicTasks(ResourceMonitor monitor, PeerAddresses addresses) {
+        ScheduledExecutorService scheduler = register(
+                Executors.newScheduledThreadPool(PERIODIC_THREAD_COUNT, NodeThreads.createFactory("periodic")));
+        BiConsumer<Runnable, Duration> repeatTask = (task, interval) -> scheduler.scheduleWithFixedDelay(
+                () -> FatalErrors.runOrHalt(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        repeatTask.accept(addresses::resolveAddresses, SLOW_TASK_INTERVAL);
+        repeatTask.accept(monitor::updateShortage, FAST_TASK_INTERVAL);
+        repeatTask.accept(monitor::refillPageReserve, FAST_TASK_INTERVAL);
+        repeatTask.accept(monitor::measureStateDirectory, SLOW_TASK_INTERVAL);
+    }
+
+    private void handOverPartitions() {
+        long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+        while (requestHandover(deadlineNanos)) {
+            if (System.nanoTime() >= deadlineNanos) {
+                LOGGER.warn("node {} stops before another node has taken over its partitions", config.nodeId());
+                return;
+            }
+            LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
+        }
+        LockSupport.parkNanos(REDIRECT_PERIOD.toNanos());
+    }
+
+    /** Returns whether a shard still owns a partition, or has not answered by the deadline. */
+    private boolean requestHandover(long deadlineNanos) {
+        List<CompletableFuture<Boolean>> answers =
+                shards.stream().map(ShardThread::handOverPartitions).toList();
+        return answers.stream()
+                .anyMatch(answer -> answer.completeOnTimeout(
+                                true, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                        .join());
+    }
+
+    private <T extends AutoCloseable> T register(T resource) {
+        resources.push(resource);
+        return resource;
+    }
+
+    private void closeResources() {
+        while (!resources.isEmpty()) {
+            try {
+                resources.pop().close();
+            } catch (Exception failure) {
+                LOGGER.warn("node {} cannot close a resource", config.nodeId(), failure);
+            }
+        }
+    }
+}

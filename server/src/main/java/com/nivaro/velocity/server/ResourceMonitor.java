@@ -1,0 +1,114 @@
+package com.nivaro.velocity.server;
+
+import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.network.NodeResources;
+import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Samples a node's disk and memory in the background, so that shards can consult them without blocking. */
+final class ResourceMonitor implements NodeResources {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ResourceMonitor.class);
+
+    private static final long MIN_DISK_RESERVE_BYTES = 32L << 20;
+    private static final long MAX_DISK_RESERVE_BYTES = 2L << 30;
+    private static final int DISK_RESERVE_DIVISOR = 20;
+    private static final long MIN_PAGE_RESERVE_BYTES = 16L << 20;
+    private static final long MAX_PAGE_RESERVE_BYTES = 256L << 20;
+
+    private final NodeConfig config;
+    private final Path stateDirectory;
+    private final WriteAheadLog log;
+    private final FileStore disk;
+    private final long diskReserveBytes;
+    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private volatile @Nullable String shortage;
+    private volatile boolean overMemoryBudget;
+    private volatile long freeDiskBytes;
+    private volatile long stateDiskBytes;
+
+    ResourceMonitor(NodeConfig config, Path stateDirectory, WriteAheadLog log) throws IOException {
+        this.config = config;
+        this.stateDirectory = stateDirectory;
+        this.log = log;
+        disk = Files.getFileStore(stateDirectory);
+        diskReserveBytes =
+                Math.clamp(disk.getTotalSpace() / DISK_RESERVE_DIVISOR, MIN_DISK_RESERVE_BYTES, MAX_DISK_RESERVE_BYTES);
+    }
+
+    @Override
+    public @Nullable String getShortage() {
+        return shortage;
+    }
+
+    /** Recovery holds the pinned entries on the heap. Over the memory budget, any checkpoint helps. */
+    @Override
+    public long getPinnedLogLimitBytes() {
+        return overMemoryBudget
+                ? -1
+                : Math.min(log.getSizeLimitBytes(), Runtime.getRuntime().maxMemory()) / 2;
+    }
+
+    @Override
+    public void addCounters(Map<String, Long> counters) {
+        log.addCounters(counters);
+        counters.put("state_disk_bytes", stateDiskBytes);
+        counters.put("free_disk_bytes", freeDiskBytes);
+        counters.put("native_memory_bytes", NativeMemory.getAllocatedBytes());
+        counters.put("memory_budget_bytes", config.memoryBudgetBytes());
+        counters.put("process_cpu_nanos", system.getProcessCpuTime());
+    }
+
+    void updateShortage() {
+        try {
+            freeDiskBytes = disk.getUsableSpace();
+        } catch (IOException exception) {
+            throw new UncheckedIOException("cannot measure the free space of " + stateDirectory, exception);
+        }
+        overMemoryBudget = NativeMemory.getAllocatedBytes() > config.memoryBudgetBytes();
+        String current = null;
+        if (freeDiskBytes < diskReserveBytes) {
+            current = "node %d has less than %d MiB of free disk".formatted(config.nodeId(), diskReserveBytes >> 20);
+        } else if (overMemoryBudget) {
+            current =
+                    "node %d exceeds memory_budget=%dMiB".formatted(config.nodeId(), config.memoryBudgetBytes() >> 20);
+        }
+        if (!Objects.equals(current, shortage)) {
+            LOGGER.warn("{}", current == null ? "accepting writes again" : "refusing writes: " + current);
+            shortage = current;
+        }
+    }
+
+    /** Maps memory ahead, in proportion to what is in use, so that shard threads take no page faults. */
+    void refillPageReserve() {
+        NativeMemory.refillReserve(
+                Math.clamp(NativeMemory.getAllocatedBytes() / 2, MIN_PAGE_RESERVE_BYTES, MAX_PAGE_RESERVE_BYTES));
+    }
+
+    void measureStateDirectory() {
+        stateDiskBytes = measureBytes(stateDirectory.toFile());
+    }
+
+    /** Uses {@link File}, which counts a concurrently deleted file as empty instead of throwing. */
+    private static long measureBytes(File file) {
+        File[] children = file.listFiles();
+        return children == null
+                ? file.length()
+                : Arrays.stream(children)
+                        .mapToLong(ResourceMonitor::measureBytes)
+                        .sum();
+    }
+}

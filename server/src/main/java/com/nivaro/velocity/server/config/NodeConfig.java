@@ -1,0 +1,149 @@
+package com.nivaro.velocity.server.config;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.storage.wal.WalOptions;
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
+import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
+
+/** The settings of one node, as {@code docs/configuration.md} describes them. */
+public record NodeConfig(
+        ClusterLayout layout,
+        int nodeId,
+        Path dataDirectory,
+        Path schemaFile,
+        String schemaText,
+        InetSocketAddress listenAddress,
+        InetSocketAddress httpAddress,
+        int shardCount,
+        long memoryBudgetBytes,
+        long walSizeLimitBytes,
+        long clockOffsetMillis) {
+    private static final int MAX_SHARD_COUNT = 256;
+    private static final int MAX_DEFAULT_SHARD_COUNT = 16;
+    private static final List<String> NODE_KEYS = List.of("id", "zone", "address");
+    private static final List<String> KEYS = List.of(
+            "cluster_id",
+            "node_id",
+            "data_directory",
+            "schema",
+            "partition_count",
+            "nodes",
+            "listen_address",
+            "http_address",
+            "shard_count",
+            "memory_budget",
+            "wal_size_limit",
+            "clock_offset");
+
+    /** Reads {@code file} and the schema file that it names. Throws {@link ConfigException} if either is unusable. */
+    public static NodeConfig load(Path file) {
+        ConfigSection root = new ConfigSection(file.toString(), parseYaml(readText(file), file.toString()), KEYS);
+        ClusterLayout layout = parseLayout(root);
+        int nodeId = root.getInt("node_id", 1, Integer.MAX_VALUE);
+        NodeAddress node = layout.getNodes().stream()
+                .filter(candidate -> candidate.id() == nodeId)
+                .findFirst()
+                .orElseThrow(() -> root.createError("node_id=%d is not listed in nodes".formatted(nodeId)));
+        InetSocketAddress listenAddress = resolveAddress(root, "listen_address", node.host(), node.port());
+        Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
+        return new NodeConfig(
+                layout,
+                nodeId,
+                file.toAbsolutePath().resolveSibling(root.getString("data_directory")),
+                schemaFile,
+                readText(schemaFile),
+                listenAddress,
+                resolveAddress(root, "http_address", "127.0.0.1", listenAddress.getPort() + 1),
+                root.hasKey("shard_count")
+                        ? root.getInt("shard_count", 1, MAX_SHARD_COUNT)
+                        : computeDefaultShardCount(layout, nodeId),
+                root.hasKey("memory_budget") ? root.getSizeBytes("memory_budget") : computeDefaultMemoryBudget(),
+                root.hasKey("wal_size_limit")
+                        ? root.getSizeBytes("wal_size_limit")
+                        : WalOptions.DEFAULT_SIZE_LIMIT_BYTES,
+                root.hasKey("clock_offset") ? root.getDurationMillis("clock_offset") : 0);
+    }
+
+    /** Returns every partition that has a replica on this node. */
+    public List<Integer> getPartitions() {
+        return layout.getPartitions(nodeId, 0, 1);
+    }
+
+    static @Nullable Object parseYaml(String text, String sourceName) {
+        try {
+            return new Load(LoadSettings.builder().setLabel(sourceName).build()).loadFromString(text);
+        } catch (YamlEngineException exception) {
+            throw new ConfigException("%s: invalid YAML: %s".formatted(sourceName, exception.getMessage()), exception);
+        }
+    }
+
+    private static ClusterLayout parseLayout(ConfigSection root) {
+        List<NodeAddress> nodes = new ArrayList<>();
+        for (ConfigSection node : root.getSections("nodes", NODE_KEYS)) {
+            InetSocketAddress address = node.getAddress("address");
+            String host = address.getHostString();
+            if (nodes.stream().anyMatch(other -> other.host().equals(host) && other.port() == address.getPort())) {
+                throw node.createError("address=%s is used by two nodes".formatted(node.getString("address")));
+            }
+            nodes.add(new NodeAddress(
+                    node.getInt("id", 1, Integer.MAX_VALUE), node.getString("zone"), host, address.getPort()));
+        }
+        try {
+            return new ClusterLayout(
+                    root.getUuid("cluster_id"), root.getInt("partition_count", 1, Limits.MAX_PARTITION_COUNT), nodes);
+        } catch (IllegalArgumentException exception) {
+            throw root.createError(String.valueOf(exception.getMessage()));
+        }
+    }
+
+    private static InetSocketAddress resolveAddress(
+            ConfigSection root, String key, String defaultHost, int defaultPort) {
+        InetSocketAddress address;
+        try {
+            address = root.hasKey(key)
+                    ? root.getAddress(key)
+                    : InetSocketAddress.createUnresolved(defaultHost, defaultPort);
+        } catch (IllegalArgumentException exception) {
+            throw root.createError(
+                    "%s needs a value, because its default port %d is invalid".formatted(key, defaultPort));
+        }
+        InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
+        if (resolved.isUnresolved()) {
+            throw root.createError("cannot resolve host %s of %s".formatted(address.getHostString(), key));
+        }
+        return resolved;
+    }
+
+    /** Leaves a quarter of the CPUs to the log, lookups, checkpoints and the collector, and no shard empty. */
+    private static int computeDefaultShardCount(ClusterLayout layout, int nodeId) {
+        int usableCount = Math.ceilDiv(layout.getPartitions(nodeId, 0, 1).size(), ClusterLayout.ZONE_COUNT);
+        int cpuShare = Runtime.getRuntime().availableProcessors() * 3 / 4;
+        return Math.clamp(Math.min(cpuShare, usableCount), 1, MAX_DEFAULT_SHARD_COUNT);
+    }
+
+    /** The bean reports the cgroup's limit where there is one. */
+    private static long computeDefaultMemoryBudget() {
+        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
+    }
+
+    private static String readText(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException exception) {
+            throw new ConfigException(
+                    "cannot read %s (%s)".formatted(file, exception.getClass().getSimpleName()), exception);
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package com.nivaro.velocity.server.config;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.raft.Member;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.List;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.json.JsonMapper;
+
+/** The settings that give stored data its meaning, and so cannot change once a node has started. */
+public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, List<Member> members, String schemaText) {
+    private static final int FORMAT_VERSION = 1;
+
+    public static NodeIdentity fromConfig(NodeConfig config) {
+        return new NodeIdentity(
+                config.layout().getClusterId(),
+                config.nodeId(),
+                config.layout().getPartitionCount(),
+                config.layout().getNodes().stream()
+                        .map(node -> new Member(node.id(), node.zone()))
+                        .toList(),
+                config.schemaText());
+    }
+
+    /** Returns a SHA-256 hash of everything that all nodes of a cluster must agree on. */
+    public byte[] computeClusterFingerprint() {
+        ByteWriter writer = new ByteWriter();
+        writeClusterSettings(writer).writeString(normalizeSchema());
+        try {
+            return MessageDigest.getInstance("SHA-256").digest(writer.toByteArray());
+        } catch (NoSuchAlgorithmException exception) {
+            throw new IllegalStateException("every JDK provides SHA-256", exception);
+        }
+    }
+
+    /** Returns null if the checksum is wrong. */
+    static @Nullable NodeIdentity decode(byte[] bytes) {
+        int contentLength = bytes.length - Integer.BYTES;
+        if (contentLength <= 0 || LittleEndian.getInt(bytes, contentLength) != computeChecksum(bytes, contentLength)) {
+            return null;
+        }
+        ByteReader reader = new ByteReader(bytes, 0, contentLength);
+        int version = reader.readVarInt();
+        if (version != FORMAT_VERSION) {
+            throw new ConfigException("the data directory has format version %d, but this release reads version %d"
+                    .formatted(version, FORMAT_VERSION));
+        }
+        int nodeId = reader.readVarInt();
+        return new NodeIdentity(
+                new UUID(reader.readLong(), reader.readLong()),
+                nodeId,
+                reader.readVarInt(),
+                reader.readList(member -> new Member(member.readVarInt(), member.readString())),
+                reader.readString());
+    }
+
+    byte[] encode() {
+        ByteWriter writer = new ByteWriter().writeVarLong(FORMAT_VERSION).writeVarLong(nodeId);
+        writeClusterSettings(writer).writeString(schemaText);
+        return writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()))
+                .toByteArray();
+    }
+
+    /** Describes the first setting in which {@code configured} differs from this stored identity, or returns null. */
+    @Nullable
+    String findDifference(NodeIdentity configured) {
+        if (!clusterId.equals(configured.clusterId)) {
+            return describeDifference("cluster_id", clusterId, configured.clusterId);
+        }
+        if (nodeId != configured.nodeId) {
+            return describeDifference("node_id", nodeId, configured.nodeId);
+        }
+        if (partitionCount != configured.partitionCount) {
+            return describeDifference("partition_count", partitionCount, configured.partitionCount);
+        }
+        if (!members.equals(configured.members)) {
+            return describeDifference("nodes", members, configured.members);
+        }
+        if (!normalizeSchema().equals(configured.normalizeSchema())) {
+            return describeDifference("schema", normalizeSchema(), configured.normalizeSchema());
+        }
+        return null;
+    }
+
+    /** Drops comments and layout. The order of keys stays, because it assigns the ids of streams and fields. */
+    private String normalizeSchema() {
+        return JsonMapper.shared().writeValueAsString(NodeConfig.parseYaml(schemaText, "schema"));
+    }
+
+    private ByteWriter writeClusterSettings(ByteWriter writer) {
+        return writer.writeLong(clusterId.getMostSignificantBits())
+                .writeLong(clusterId.getLeastSignificantBits())
+                .writeVarLong(partitionCount)
+                .writeList(
+                        members,
+                        (member, out) -> out.writeVarLong(member.nodeId()).writeString(member.zone()));
+    }
+
+    private static String describeDifference(String key, Object stored, Object configured) {
+        return "was created with %s=%s, but the configuration has %s=%s".formatted(key, stored, key, configured);
+    }
+
+    private static int computeChecksum(byte[] bytes, int length) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(bytes, 0, length);
+        return (int) checksum.getValue();
+    }
+}

@@ -1,0 +1,191 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.client.NettyTransport;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Accepts connections, reads their HELLO, and hands each to its shard's thread or to a checkpoint transfer. */
+public final class Acceptor implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
+    private static final long HELLO_TIMEOUT_SECONDS = 10;
+    private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final int BACKLOG = 4096;
+    private static final int MAX_CLIENT_COUNT = 65_536;
+    private static final int MIN_READ_BYTES = 2 << 10;
+    private static final int MAX_READ_BYTES = 128 << 10;
+
+    /** Bounds how long one connection can delay the others, and the shard's timers. */
+    private static final int CLIENT_READS_PER_ITERATION = 1;
+
+    private static final int PEER_READS_PER_ITERATION = 16;
+
+    private final NetworkContext context;
+    private final List<ShardThread> shards;
+    private final Consumer<ChannelStreams> transferHandler;
+    private final EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"));
+    private final int maxClientCount = computeMaxClientCount();
+    private final AtomicInteger clientCount = new AtomicInteger();
+    private long nextRefusalLogNanos = System.nanoTime();
+
+    /** {@code transferHandler} must not block, and closes the streams when it is done. */
+    public Acceptor(NetworkContext context, List<ShardThread> shards, Consumer<ChannelStreams> transferHandler) {
+        this.context = context;
+        this.shards = shards;
+        this.transferHandler = transferHandler;
+    }
+
+    public void startListening() throws IOException {
+        InetSocketAddress address = context.config().listenAddress();
+        ChannelFuture binding = new ServerBootstrap()
+                .group(loop)
+                .channel(NettyTransport.getServerChannelClass())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .option(ChannelOption.SO_BACKLOG, BACKLOG)
+                .childOption(ChannelOption.ALLOCATOR, Sockets.ALLOCATOR)
+                .childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.SO_KEEPALIVE, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.config()
+                                .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(
+                                        MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+                        channel.pipeline().addLast(new HelloHandler(channel));
+                    }
+                })
+                .bind(address)
+                .awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            throw new IOException(
+                    "cannot listen on %s: %s".formatted(address, binding.cause().getMessage()), binding.cause());
+        }
+    }
+
+    @Override
+    public void close() {
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    /** Clients get half of the file descriptors, so that they cannot starve the log and the peers. */
+    private static int computeMaxClientCount() {
+        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? Math.clamp(system.getMaxFileDescriptorCount() / 2, 1, MAX_CLIENT_COUNT)
+                : MAX_CLIENT_COUNT;
+    }
+
+    private final class HelloHandler extends FrameHandler {
+        private final Future<?> timeout;
+
+        HelloHandler(Channel channel) {
+            super(channel, new FrameBuffer(), NodeHello.MAX_FRAME_BYTES);
+            timeout = channel.eventLoop().schedule(() -> channel.close(), HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
+
+        @Override
+        public void handlerRemoved(ChannelHandlerContext handlerContext) {
+            timeout.cancel(false);
+        }
+
+        @Override
+        void receiveFrame(ByteReader frame) {
+            stopReceiving();
+            if (FrameType.read(frame) != FrameType.HELLO) {
+                throw new MalformedDataException("the first frame must be HELLO");
+            }
+            try {
+                routeConnection(Hello.read(frame), frame);
+            } catch (VelocityException exception) {
+                refuseConnection(exception.getCode(), String.valueOf(exception.getMessage()));
+            }
+        }
+
+        @Override
+        void onMalformedInput(MalformedDataException exception) {
+            refuseConnection(
+                    ErrorCode.INVALID_INPUT, "this port speaks the binary protocol: " + exception.getMessage());
+        }
+
+        private void routeConnection(Hello hello, ByteReader rest) {
+            ShardThread shard = shards.get(hello.shardIndex() % shards.size());
+            switch (hello.role()) {
+                case CLIENT -> {
+                    admitClient();
+                    releaseChannel(CLIENT_READS_PER_ITERATION, () -> shard.adoptClient(channel, frames));
+                }
+                case PEER -> {
+                    int nodeId = context.hello().verifySender(rest);
+                    releaseChannel(
+                            PEER_READS_PER_ITERATION,
+                            () -> shard.adoptPeer(channel, frames, nodeId, hello.shardIndex()));
+                }
+                case CHECKPOINT_TRANSFER -> {
+                    context.hello().verifySender(rest);
+                    ChannelStreams streams = new ChannelStreams(channel, frames.takeRemainingBytes());
+                    channel.pipeline().replace(this, null, streams.createHandler());
+                    Sockets.sendBuffer(channel, NodeHello.createAcceptance());
+                    transferHandler.accept(streams);
+                }
+            }
+        }
+
+        private void admitClient() {
+            if (clientCount.get() >= maxClientCount) {
+                throw new VelocityException(
+                        ErrorCode.OVERLOADED, "the node has its limit of %d clients".formatted(maxClientCount));
+            }
+            clientCount.incrementAndGet();
+            channel.closeFuture().addListener(closed -> clientCount.decrementAndGet());
+        }
+
+        private void releaseChannel(int readsPerIteration, Runnable adoption) {
+            channel.config()
+                    .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                    .maxMessagesPerRead(readsPerIteration);
+            channel.pipeline().remove(this);
+            channel.deregister().addListener(deregistered -> {
+                if (channel.isActive()) {
+                    adoption.run();
+                }
+            });
+        }
+
+        private void refuseConnection(ErrorCode code, String message) {
+            long nowNanos = System.nanoTime();
+            if (nowNanos >= nextRefusalLogNanos) {
+                nextRefusalLogNanos = nowNanos + REFUSAL_LOG_INTERVAL_NANOS;
+                LOGGER.warn("refused a connection from {}: {}", channel.remoteAddress(), message);
+            }
+            ByteWriter writer = new ByteWriter();
+            Responses.writeError(writer, 0, code, message);
+            Sockets.sendBuffer(channel, writer);
+            channel.close();
+        }
+    }
+}

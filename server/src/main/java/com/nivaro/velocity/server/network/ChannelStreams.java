@@ -1,0 +1,145 @@
+package com.nivaro.velocity.server.network;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.InterruptedIOException;
+import java.io.OutputStream;
+import java.net.SocketTimeoutException;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** Blocking streams over a channel, for one thread that is not an event loop. */
+public final class ChannelStreams implements AutoCloseable {
+    public static final int TIMEOUT_MILLIS = 30_000;
+
+    private static final byte[] END_OF_STREAM = {};
+    private static final int MAX_QUEUED_CHUNKS = 64;
+
+    private final Channel channel;
+    private final BlockingQueue<byte[]> chunks = new ArrayBlockingQueue<>(MAX_QUEUED_CHUNKS);
+    private final InputStream input;
+    private final OutputStream output = new ChannelOutput();
+
+    /** {@code channel} must not read automatically. */
+    ChannelStreams(Channel channel, byte[] receivedBytes) {
+        this.channel = channel;
+        input = new ChannelInput(receivedBytes);
+    }
+
+    public InputStream getInput() {
+        return input;
+    }
+
+    public OutputStream getOutput() {
+        return output;
+    }
+
+    @Override
+    public void close() {
+        channel.close();
+    }
+
+    ChannelHandler createHandler() {
+        return new SimpleChannelInboundHandler<ByteBuf>() {
+            @Override
+            protected void channelRead0(ChannelHandlerContext context, ByteBuf bytes) {
+                if (bytes.isReadable() && !chunks.offer(ByteBufUtil.getBytes(bytes))) {
+                    context.close();
+                }
+            }
+
+            @Override
+            public void channelInactive(ChannelHandlerContext context) {
+                if (!chunks.offer(END_OF_STREAM)) {
+                    chunks.clear();
+                    chunks.add(END_OF_STREAM);
+                }
+            }
+
+            @Override
+            public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+                context.close();
+            }
+        };
+    }
+
+    private static InterruptedIOException restoreInterruption() {
+        Thread.currentThread().interrupt();
+        return new InterruptedIOException("the transfer was interrupted");
+    }
+
+    private final class ChannelInput extends InputStream {
+        private ByteArrayInputStream chunk;
+        private boolean ended;
+
+        ChannelInput(byte[] receivedBytes) {
+            chunk = new ByteArrayInputStream(receivedBytes);
+        }
+
+        @Override
+        public int read() throws IOException {
+            awaitChunk();
+            return chunk.read();
+        }
+
+        @Override
+        public int read(byte[] target, int offset, int length) throws IOException {
+            if (length == 0) {
+                return 0;
+            }
+            awaitChunk();
+            return chunk.read(target, offset, length);
+        }
+
+        private void awaitChunk() throws IOException {
+            if (chunk.available() > 0 || ended) {
+                return;
+            }
+            if (chunks.isEmpty()) {
+                channel.read();
+            }
+            try {
+                byte[] next = chunks.poll(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+                if (next == null) {
+                    throw new SocketTimeoutException("nothing was received for %d ms".formatted(TIMEOUT_MILLIS));
+                }
+                ended = next.length == 0;
+                chunk = new ByteArrayInputStream(next);
+            } catch (InterruptedException exception) {
+                throw restoreInterruption();
+            }
+        }
+    }
+
+    private final class ChannelOutput extends OutputStream {
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] source, int offset, int length) throws IOException {
+            ChannelFuture sent =
+                    channel.writeAndFlush(Sockets.ALLOCATOR.directBuffer(length).writeBytes(source, offset, length));
+            try {
+                if (!sent.await(TIMEOUT_MILLIS)) {
+                    throw new SocketTimeoutException("nothing could be sent for %d ms".formatted(TIMEOUT_MILLIS));
+                }
+            } catch (InterruptedException exception) {
+                throw restoreInterruption();
+            }
+            if (!sent.isSuccess()) {
+                throw new IOException("cannot send to " + channel.remoteAddress(), sent.cause());
+            }
+        }
+    }
+}

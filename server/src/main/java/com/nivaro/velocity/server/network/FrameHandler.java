@@ -1,0 +1,73 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.server.threads.FatalErrors;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Receives the frames of one connection. Invalid input closes the connection; a defect stops the node. */
+abstract class FrameHandler extends ChannelInboundHandlerAdapter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FrameHandler.class);
+
+    final Channel channel;
+    final FrameBuffer frames;
+    private final int maxFrameBytes;
+    private boolean receiving = true;
+
+    FrameHandler(Channel channel, FrameBuffer frames, int maxFrameBytes) {
+        this.channel = channel;
+        this.frames = frames;
+        this.maxFrameBytes = maxFrameBytes;
+    }
+
+    abstract void receiveFrame(ByteReader frame);
+
+    void onMalformedInput(MalformedDataException exception) {
+        LOGGER.warn("closing the connection with {}: {}", channel.remoteAddress(), exception.getMessage());
+        channel.close();
+    }
+
+    /** Leaves further frames in {@link #frames}. */
+    final void stopReceiving() {
+        receiving = false;
+        channel.config().setAutoRead(false);
+    }
+
+    final boolean isReceiving() {
+        return receiving;
+    }
+
+    final void receiveBufferedFrames() {
+        try {
+            ByteReader frame;
+            while (receiving && (frame = frames.pollFrame(maxFrameBytes)) != null) {
+                receiveFrame(frame);
+            }
+        } catch (MalformedDataException exception) {
+            stopReceiving();
+            onMalformedInput(exception);
+        }
+    }
+
+    @Override
+    public final void channelRead(ChannelHandlerContext context, Object message) {
+        frames.addInput((ByteBuf) message);
+        receiveBufferedFrames();
+    }
+
+    @Override
+    public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof IOException) {
+            LOGGER.debug("the connection with {} failed", channel.remoteAddress(), cause);
+            context.close();
+        } else {
+            FatalErrors.haltProcess(Thread.currentThread(), cause);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.config.NodeConfig;
+import java.util.Arrays;
+
+/**
+ * The handshake between two nodes. {@link Hello} is followed by the sender's id, the id of the node it expects, and its
+ * cluster fingerprint. The answer is a response to request id 0.
+ */
+public final class NodeHello {
+    public static final int MAX_FRAME_BYTES = 1024;
+
+    private final NodeConfig config;
+    private final byte[] fingerprint;
+
+    public NodeHello(NodeConfig config, byte[] fingerprint) {
+        this.config = config;
+        this.fingerprint = fingerprint;
+    }
+
+    public ByteWriter createFrame(Hello hello, int targetNodeId) {
+        ByteWriter writer = new ByteWriter();
+        int prefixOffset = FrameType.HELLO.beginFrame(writer);
+        hello.write(writer);
+        writer.writeVarLong(config.nodeId()).writeVarLong(targetNodeId).writeSizedBytes(fingerprint);
+        writer.endLengthPrefix(prefixOffset);
+        return writer;
+    }
+
+    /** Throws {@link MalformedDataException}, with the other node's reason, unless {@code answer} accepts. */
+    public static void requireAcceptance(ByteReader answer) {
+        if (FrameType.read(answer) != FrameType.RESPONSE || answer.readVarLong() != 0) {
+            throw new MalformedDataException("expected the answer to HELLO");
+        }
+        if (answer.readByte() != Responses.STATUS_OK) {
+            throw new MalformedDataException("refused: " + answer.readString());
+        }
+    }
+
+    static ByteWriter createAcceptance() {
+        ByteWriter writer = new ByteWriter();
+        writer.endLengthPrefix(Responses.beginAnswer(writer, 0));
+        return writer;
+    }
+
+    /** Reads what follows {@link Hello} and returns the sender's id, if it is another node of this cluster. */
+    int verifySender(ByteReader frame) {
+        int senderId = frame.readVarInt();
+        int targetId = frame.readVarInt();
+        if (!Arrays.equals(frame.readSizedBytes(), fingerprint)) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "nodes %d and %d differ in cluster_id, partition_count, node ids, zones or schema"
+                            .formatted(senderId, config.nodeId()));
+        }
+        if (targetId != config.nodeId()
+                || senderId == targetId
+                || config.layout().getNodes().stream().noneMatch(node -> node.id() == senderId)) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "node %d expected node %d at the address of node %d"
+                            .formatted(senderId, targetId, config.nodeId()));
+        }
+        return senderId;
+    }
+}

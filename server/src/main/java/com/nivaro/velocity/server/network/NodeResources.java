@@ -1,0 +1,16 @@
+package com.nivaro.velocity.server.network;
+
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** What a shard needs to know about its node's disk and memory. No method blocks. */
+public interface NodeResources {
+    /** Returns a message while the disk or the memory budget is exhausted, and null otherwise. */
+    @Nullable
+    String getShortage();
+
+    /** Returns how much of the write-ahead log a shard may pin before it must checkpoint. */
+    long getPinnedLogLimitBytes();
+
+    void addCounters(Map<String, Long> counters);
+}

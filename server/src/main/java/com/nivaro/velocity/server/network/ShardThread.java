@@ -1,0 +1,285 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.engine.EngineOptions;
+import com.nivaro.velocity.engine.RecoveredPartition;
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.ShardConfig;
+import com.nivaro.velocity.engine.ShardHost;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.raft.RaftOptions;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.storage.wal.ShardLog;
+import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import io.netty.channel.Channel;
+import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs one {@link Shard} on its own event loop. An iteration reads every ready socket and completion, polls the shard
+ * once, submits its log writes, and writes once to each socket that has output.
+ *
+ * <p>The {@link ShardHost} methods are for the shard's own thread; the other public methods are thread-safe.
+ */
+public final class ShardThread implements ShardHost {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardThread.class);
+    private static final long HOUSEKEEPING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long SERVING_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long CHECKPOINT_REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private record PeerShard(int nodeId, int shardIndex) {}
+
+    private final int shardIndex;
+    private final NetworkContext context;
+    private final NodeResources resources;
+    private final ShardEventLoop loop;
+    private final ShardLog log;
+    private final ShardMailbox mailbox;
+    private final ClientConnections clients;
+    private final Map<PeerShard, Channel> incomingPeerChannels = new HashMap<>();
+    private final int[] nodeIds;
+    private final PeerLink[] links;
+    private final ByteWriter[] shardBuffers;
+    private List<ShardThread> allShards = List.of();
+    private @Nullable Shard shard;
+    private long reportedSequence;
+    private long nextHousekeepingNanos = System.nanoTime();
+    private long nextCheckpointRequestNanos = nextHousekeepingNanos;
+    private long iterationCount;
+    private volatile long servingUntilNanos = nextHousekeepingNanos;
+
+    public ShardThread(int shardIndex, NetworkContext context, WriteAheadLog wal, NodeResources resources) {
+        this.shardIndex = shardIndex;
+        this.context = context;
+        this.resources = resources;
+        NodeConfig config = context.config();
+        loop = new ShardEventLoop("shard-" + shardIndex, this::runIteration);
+        // The empty task only wakes the loop, which reads the durable sequence in every iteration.
+        log = wal.openShard(this::executeTask, () -> offerTask(() -> {}));
+        mailbox = new ShardMailbox(this::executeTask, frame -> getShard().receivePeerFrame(frame));
+        clients = new ClientConnections(context);
+        nodeIds = config.layout().getNodes().stream()
+                .mapToInt(NodeAddress::id)
+                .filter(nodeId -> nodeId != config.nodeId())
+                .toArray();
+        links = Arrays.stream(nodeIds)
+                .mapToObj(nodeId -> new PeerLink(nodeId, shardIndex, context, loop, () -> reportDisconnection(nodeId)))
+                .toArray(PeerLink[]::new);
+        shardBuffers =
+                Stream.generate(ByteWriter::new).limit(config.shardCount()).toArray(ByteWriter[]::new);
+    }
+
+    public ShardLog getLog() {
+        return log;
+    }
+
+    /** Builds the shard on the calling thread. Every shard of the node must be built before any is started. */
+    public void buildShard(List<RecoveredPartition> partitions, List<ShardThread> shards) {
+        NodeConfig config = context.config();
+        allShards = shards;
+        ShardConfig shardConfig = new ShardConfig(
+                config.layout(),
+                config.nodeId(),
+                shardIndex,
+                config.shardCount(),
+                new SecureRandom().nextLong(),
+                RaftOptions.DEFAULTS,
+                EngineOptions.DEFAULTS);
+        shard = new Shard(shardConfig, this, partitions);
+    }
+
+    public void startThread() {
+        offerTask(() -> {});
+    }
+
+    /** Runs {@code task} on the shard's thread, unless that has stopped. If it throws, the process halts. */
+    public void executeTask(Runnable task) {
+        offerTask(() -> FatalErrors.runOrHalt(task));
+    }
+
+    public boolean isServing() {
+        return servingUntilNanos - System.nanoTime() > 0;
+    }
+
+    /** Hands ownership over, and returns a future of whether the shard still owns a partition. May be repeated. */
+    public CompletableFuture<Boolean> handOverPartitions() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    getShard().beginShutdown();
+                    return getShard().ownsPartitions();
+                },
+                this::executeTask);
+    }
+
+    /** Closes the shard's connections and waits for its thread to end. */
+    public void stopThread() {
+        loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+    }
+
+    /** Frees the partitions' memory, once the thread and every checkpoint have stopped. */
+    public void closeShard() {
+        if (shard != null) {
+            shard.close();
+        }
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long getWallMillis() {
+        return System.currentTimeMillis() + context.config().clockOffsetMillis();
+    }
+
+    @Override
+    public ByteWriter getPeerBuffer(int nodeId) {
+        return getLink(nodeId).getBuffer();
+    }
+
+    @Override
+    public ByteWriter getShardBuffer(int targetIndex) {
+        return shardBuffers[targetIndex];
+    }
+
+    @Override
+    public boolean isWritable(int nodeId) {
+        return getLink(nodeId).isWritable();
+    }
+
+    @Override
+    public @Nullable String getResourceShortage() {
+        return resources.getShortage();
+    }
+
+    @Override
+    public void onOwnerChanged(PartitionOwner owner) {
+        if (owner.nodeId() == context.config().nodeId()) {
+            LOGGER.info("node {} owns partition {} in epoch {}", owner.nodeId(), owner.partition(), owner.epoch());
+        }
+        clients.announceOwner(owner);
+    }
+
+    @Override
+    public void addCounters(Map<String, Long> counters) {
+        counters.put("client_connection_count", (long) clients.getConnectionCount());
+        counters.put("loop_iteration_count", iterationCount);
+        if (shardIndex == 0) {
+            resources.addCounters(counters);
+        }
+    }
+
+    void adoptClient(Channel channel, FrameBuffer frames) {
+        adoptChannel(channel, () -> clients.addConnection(channel, frames, getShard()));
+    }
+
+    void adoptPeer(Channel channel, FrameBuffer frames, int nodeId, int peerShardIndex) {
+        adoptChannel(channel, () -> {
+            // The peer has abandoned its previous connection, which a cut link may have hidden from this side.
+            PeerShard peer = new PeerShard(nodeId, peerShardIndex);
+            Channel previous = incomingPeerChannels.put(peer, channel);
+            if (previous != null) {
+                previous.close();
+            }
+            channel.closeFuture().addListener(closed -> incomingPeerChannels.remove(peer, channel));
+            Sockets.sendBuffer(channel, NodeHello.createAcceptance());
+            return new PeerConnection(channel, frames, getShard());
+        });
+    }
+
+    /** Takes over a channel that has been deregistered from its previous loop. */
+    private void adoptChannel(Channel channel, Supplier<FrameHandler> handlerFactory) {
+        loop.register(channel).addListener(registration -> {
+            if (registration.isSuccess() && channel.isActive()) {
+                FatalErrors.runOrHalt(() -> {
+                    FrameHandler handler = handlerFactory.get();
+                    channel.pipeline().addLast(handler);
+                    channel.config().setAutoRead(true);
+                    handler.receiveBufferedFrames();
+                });
+            }
+        });
+    }
+
+    private long runIteration() {
+        if (shard == null || loop.isShuttingDown()) {
+            return Long.MAX_VALUE;
+        }
+        iterationCount++;
+        long durableSequence = log.getDurableSequence();
+        if (durableSequence != reportedSequence) {
+            reportedSequence = durableSequence;
+            shard.onLogDurable(durableSequence);
+        }
+        long nowNanos = System.nanoTime();
+        if (nowNanos >= nextHousekeepingNanos) {
+            runHousekeeping(shard, nowNanos);
+        }
+        long deadlineNanos = shard.poll();
+        log.submitBatch();
+        for (PeerLink link : links) {
+            deadlineNanos = Math.min(deadlineNanos, link.flushLink(nowNanos));
+        }
+        clients.flushResponses();
+        for (int index = 0; index < shardBuffers.length; index++) {
+            if (!shardBuffers[index].isEmpty()) {
+                allShards.get(index).mailbox.sendFrames(shardBuffers[index]);
+            }
+        }
+        return deadlineNanos;
+    }
+
+    /** Needs no deadline of its own, because the shard wakes at least this often to exchange clock samples. */
+    private void runHousekeeping(Shard runningShard, long nowNanos) {
+        nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
+        servingUntilNanos = runningShard.isServing() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
+        clients.closeSlowClients(nowNanos);
+        if (nowNanos >= nextCheckpointRequestNanos && log.getPinnedBytes() > resources.getPinnedLogLimitBytes()) {
+            nextCheckpointRequestNanos = nowNanos + CHECKPOINT_REQUEST_INTERVAL_NANOS;
+            runningShard.requestCheckpoints();
+        }
+    }
+
+    private void reportDisconnection(int nodeId) {
+        if (!loop.isShuttingDown()) {
+            if (shardIndex == 0) {
+                LOGGER.info(
+                        "node {} lost its connection to node {}",
+                        context.config().nodeId(),
+                        nodeId);
+            }
+            getShard().onPeerDisconnected(nodeId);
+        }
+    }
+
+    private void offerTask(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException exception) {
+            LOGGER.debug("shard {} has stopped", shardIndex, exception);
+        }
+    }
+
+    private PeerLink getLink(int nodeId) {
+        return links[Arrays.binarySearch(nodeIds, nodeId)];
+    }
+
+    private Shard getShard() {
+        return Objects.requireNonNull(shard, "the shard has not been built");
+    }
+}

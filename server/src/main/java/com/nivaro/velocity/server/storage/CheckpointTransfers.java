@@ -1,0 +1,94 @@
+package com.nivaro.velocity.server.storage;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.server.network.ChannelStreams;
+import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.network.NodeHello;
+import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.SocketChannel;
+import java.util.Map;
+import java.util.concurrent.RejectedExecutionException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Both ends of a checkpoint transfer connection. After the handshake the fetching node sends the partition as an i32,
+ * and the two stores then speak their own protocol.
+ */
+public final class CheckpointTransfers {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointTransfers.class);
+    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
+
+    private final NetworkContext context;
+    private final Map<Integer, StoredPartition> partitions;
+    private final StorageThreads threads;
+
+    public CheckpointTransfers(
+            NetworkContext context, Map<Integer, StoredPartition> partitions, StorageThreads threads) {
+        this.context = context;
+        this.partitions = partitions;
+        this.threads = threads;
+    }
+
+    /** Serves one transfer in the background. */
+    public void serveTransfer(ChannelStreams streams) {
+        try {
+            threads.submitTask(threads.sendPool, () -> sendCheckpoint(streams));
+        } catch (RejectedExecutionException exception) {
+            streams.close();
+        }
+    }
+
+    /** Returns whether a checkpoint was installed; if not, the store is unchanged. Blocks. */
+    boolean fetchCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) {
+        InetSocketAddress address = context.addresses().findAddress(sourceNodeId);
+        if (address == null) {
+            return false;
+        }
+        LOGGER.info("fetching a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
+        // Unlike a plain socket, one that is backed by a channel can be interrupted at shutdown.
+        try (SocketChannel channel = SocketChannel.open()) {
+            Socket socket = channel.socket();
+            socket.connect(address, CONNECT_TIMEOUT_MILLIS);
+            socket.setSoTimeout(ChannelStreams.TIMEOUT_MILLIS);
+            socket.setTcpNoDelay(true);
+            InputStream input = socket.getInputStream();
+            OutputStream output = socket.getOutputStream();
+            output.write(context.hello()
+                    .createFrame(new Hello(Hello.Role.CHECKPOINT_TRANSFER, 0), sourceNodeId)
+                    .writeInt(target.partition())
+                    .toByteArray());
+            int answerLength = Math.clamp(readInt(input), 0, NodeHello.MAX_FRAME_BYTES);
+            NodeHello.requireAcceptance(new ByteReader(input.readNBytes(answerLength)));
+            return target.store().receiveCheckpoint(input, output, minimumIndex) != null;
+        } catch (IOException | MalformedDataException failure) {
+            LOGGER.warn(
+                    "cannot fetch partition {} from node {}: {}", target.partition(), sourceNodeId, failure.toString());
+            return false;
+        }
+    }
+
+    private void sendCheckpoint(ChannelStreams streams) throws DamagedStoreException {
+        try (streams) {
+            StoredPartition source = partitions.get(readInt(streams.getInput()));
+            if (source != null) {
+                source.store().sendCheckpoint(streams.getInput(), streams.getOutput());
+            }
+        } catch (DamagedStoreException damage) {
+            throw damage;
+        } catch (IOException | MalformedDataException failure) {
+            LOGGER.warn("cannot send a checkpoint: {}", failure.toString());
+        }
+    }
+
+    private static int readInt(InputStream input) throws IOException {
+        return new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
+    }
+}

@@ -1,0 +1,87 @@
+package com.nivaro.velocity.server.storage;
+
+import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import com.nivaro.velocity.storage.wal.CheckpointPosition;
+import com.nivaro.velocity.storage.wal.MarkerFile;
+import com.nivaro.velocity.storage.wal.WalOptions;
+import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens a node's checkpoints and log, in parallel. */
+public final class NodeRecovery {
+    private static final Logger LOGGER = LoggerFactory.getLogger(NodeRecovery.class);
+
+    /** The partitions' stores, and their states as of the checkpoints. */
+    public record Checkpoints(Map<Integer, StoredPartition> partitions, Map<Integer, RestoredCheckpoint> states) {}
+
+    private NodeRecovery() {}
+
+    public static Checkpoints restoreCheckpoints(NodeConfig config, Schema schema, CheckpointStorage storage)
+            throws IOException {
+        Checkpoints checkpoints = new Checkpoints(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+        List<Future<?>> tasks = new ArrayList<>();
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                Runtime.getRuntime().availableProcessors(), NodeThreads.createFactory("recovery"))) {
+            for (int partition : config.getPartitions()) {
+                tasks.add(pool.submit(() -> restorePartition(config, schema, storage, partition, checkpoints)));
+            }
+        }
+        for (Future<?> task : tasks) {
+            if (task.state() != Future.State.SUCCESS) {
+                throw new IOException("cannot restore a checkpoint: " + task.exceptionNow(), task.exceptionNow());
+            }
+        }
+        return checkpoints;
+    }
+
+    public static WriteAheadLog openLog(NodeConfig config, Path directory, Checkpoints checkpoints) throws IOException {
+        Map<Integer, CheckpointPosition> positions = new HashMap<>();
+        checkpoints
+                .partitions()
+                .forEach((partition, stored) -> positions.put(partition, stored.getCheckpointPosition()));
+        WalOptions options = new WalOptions(
+                directory,
+                MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()),
+                WalOptions.DEFAULT_SEGMENT_BYTES,
+                config.walSizeLimitBytes());
+        return WriteAheadLog.open(options, positions, FatalErrors::haltProcess);
+    }
+
+    private static StoredPartition restorePartition(
+            NodeConfig config, Schema schema, CheckpointStorage storage, int partition, Checkpoints checkpoints)
+            throws IOException {
+        int partitionCount = config.layout().getPartitionCount();
+        StoredPartition stored =
+                new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
+        RestoredCheckpoint state;
+        try {
+            state = stored.restoreCheckpoint();
+        } catch (DamagedStoreException damage) {
+            // The store has recorded the damage, so it opens empty now, and the replica catches up from a peer.
+            LOGGER.error("partition {} has damaged window data", partition, damage);
+            stored.store().close();
+            stored = new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
+            state = stored.restoreCheckpoint();
+        }
+        checkpoints.partitions().put(partition, stored);
+        checkpoints.states().put(partition, state);
+        return stored;
+    }
+}

@@ -1,0 +1,90 @@
+package com.nivaro.velocity.server.storage;
+
+import com.nivaro.velocity.engine.PartitionStorage;
+import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.storage.checkpoint.DiskFullException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Gives a shard non-blocking access to the files of one replica. */
+public final class ReplicaStorage implements PartitionStorage {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
+    private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final StoredPartition stored;
+    private final LogStorage log;
+    private final StorageThreads threads;
+    private final CheckpointTransfers transfers;
+    private final Executor shardExecutor;
+
+    public ReplicaStorage(
+            StoredPartition stored,
+            LogStorage log,
+            StorageThreads threads,
+            CheckpointTransfers transfers,
+            Executor shardExecutor) {
+        this.stored = stored;
+        this.log = log;
+        this.threads = threads;
+        this.transfers = transfers;
+        this.shardExecutor = shardExecutor;
+    }
+
+    @Override
+    public LogStorage getLog() {
+        return log;
+    }
+
+    @Override
+    public boolean mayContainRecord(byte[] key) {
+        return stored.store().mayContain(key);
+    }
+
+    @Override
+    public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
+        threads.submitTask(threads.lookupPool, () -> {
+            List<byte @Nullable []> values = stored.store().readRecords(keys);
+            shardExecutor.execute(() -> callback.accept(values));
+        });
+    }
+
+    @Override
+    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback) {
+        threads.submitTask(threads.checkpointPool, () -> {
+            for (int attemptCount = 0; !tryWriteCheckpoint(point, cut); attemptCount++) {
+                if (attemptCount == 0) {
+                    LOGGER.warn("the disk is full; retrying the checkpoint of partition {}", stored.partition());
+                }
+                Thread.sleep(DISK_FULL_RETRY_DELAY);
+            }
+            shardExecutor.execute(callback);
+        });
+    }
+
+    @Override
+    public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
+        threads.submitTask(threads.fetchPool, () -> {
+            RestoredCheckpoint restored =
+                    transfers.fetchCheckpoint(stored, sourceNodeId, minimumIndex) ? stored.restoreCheckpoint() : null;
+            shardExecutor.execute(() -> callback.accept(restored));
+        });
+    }
+
+    private boolean tryWriteCheckpoint(LogPoint point, CheckpointCut cut) throws IOException {
+        try {
+            stored.store().writeCheckpoint(point, cut);
+            return true;
+        } catch (DiskFullException exception) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,65 @@
+package com.nivaro.velocity.server.storage;
+
+import com.nivaro.velocity.engine.EngineOptions;
+import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.server.threads.NodeThreads;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+
+/** The background threads that all partitions of a node share. */
+public final class StorageThreads implements AutoCloseable {
+    private static final int MIN_LOOKUP_THREAD_COUNT = 2;
+    private static final int CHECKPOINT_THREAD_COUNT = 2;
+    private static final int FETCH_THREAD_COUNT = 2;
+
+    /** Both other zones can fetch at full concurrency without waiting. */
+    private static final int SEND_THREAD_COUNT = 2 * FETCH_THREAD_COUNT;
+
+    /** Work that may throw {@link IOException}, which stops the node. */
+    interface StorageTask {
+        void runTask() throws IOException, InterruptedException;
+    }
+
+    final ExecutorService lookupPool;
+    final ExecutorService checkpointPool;
+    final ExecutorService fetchPool;
+    final ExecutorService sendPool;
+    private volatile boolean closing;
+
+    /** The engine bounds the tasks of each partition, and the queues are sized accordingly. */
+    public StorageThreads(int partitionCount, int shardCount) {
+        int queueCapacity = partitionCount + 1;
+        lookupPool = NodeThreads.createPool(
+                NodeThreads.createFactory("lookup"),
+                Math.max(MIN_LOOKUP_THREAD_COUNT, shardCount),
+                queueCapacity * 2 * EngineOptions.DEFAULTS.maxPendingRequests());
+        checkpointPool = NodeThreads.createPool(
+                NodeThreads.createLowPriorityFactory("checkpoint"), CHECKPOINT_THREAD_COUNT, queueCapacity);
+        fetchPool = NodeThreads.createPool(
+                NodeThreads.createLowPriorityFactory("fetch"), FETCH_THREAD_COUNT, queueCapacity);
+        sendPool =
+                NodeThreads.createPool(NodeThreads.createLowPriorityFactory("send"), SEND_THREAD_COUNT, queueCapacity);
+    }
+
+    void submitTask(ExecutorService pool, StorageTask task) {
+        pool.execute(() -> {
+            try {
+                task.runTask();
+            } catch (IOException | InterruptedException failure) {
+                if (!closing) {
+                    FatalErrors.haltProcess(Thread.currentThread(), failure);
+                }
+            }
+        });
+    }
+
+    /** Abandons running work, which is as safe as a crash, and waits for the threads to end. */
+    @Override
+    public void close() {
+        closing = true;
+        List<ExecutorService> pools = List.of(lookupPool, checkpointPool, fetchPool, sendPool);
+        pools.forEach(ExecutorService::shutdownNow);
+        pools.forEach(ExecutorService::close);
+    }
+}

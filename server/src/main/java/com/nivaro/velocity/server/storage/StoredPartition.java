@@ -1,0 +1,42 @@
+package com.nivaro.velocity.server.storage;
+
+import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
+import com.nivaro.velocity.storage.wal.CheckpointPosition;
+import java.io.IOException;
+import java.security.SecureRandom;
+
+/** A partition's store, and what it takes to rebuild the partition's state from it. */
+public record StoredPartition(int partition, int partitionCount, Schema schema, PartitionStore store) {
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    public CheckpointPosition getCheckpointPosition() {
+        StoredCheckpoint checkpoint = store.getCheckpoint();
+        return checkpoint == null
+                ? CheckpointPosition.NONE
+                : new CheckpointPosition(
+                        checkpoint.point().index(), checkpoint.point().epoch());
+    }
+
+    /** Builds the state as of the last checkpoint. Blocks. */
+    public RestoredCheckpoint restoreCheckpoint() throws IOException {
+        StoredCheckpoint checkpoint = store.getCheckpoint();
+        PartitionState state = new PartitionState(
+                schema,
+                partition,
+                partitionCount,
+                RANDOM.nextLong(),
+                checkpoint == null ? null : checkpoint.metadata());
+        try {
+            store.replayWindowChunks(state::replayWindowChunk);
+        } catch (IOException failure) {
+            state.close();
+            throw failure;
+        }
+        return new RestoredCheckpoint(checkpoint == null ? LogPoint.EMPTY : checkpoint.point(), state);
+    }
+}

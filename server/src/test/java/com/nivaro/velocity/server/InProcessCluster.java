@@ -1,0 +1,165 @@
+package com.nivaro.velocity.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.storage.wal.MarkerFile;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Three nodes in the test's JVM, on loopback, with the schema of {@code examples/payments.yaml}. */
+public final class InProcessCluster implements AutoCloseable {
+    public static final List<Integer> NODE_IDS = List.of(1, 2, 3);
+
+    private static final Duration WAIT_TIMEOUT = Duration.ofSeconds(60);
+
+    /** Below the range from which Linux picks the source ports of outgoing connections. */
+    private static final int MIN_PORT = 20_000;
+
+    private static final int MAX_PORT = 32_000;
+
+    private final Path directory;
+    private final UUID clusterId = UUID.randomUUID();
+    private final List<Integer> ports = findFreePorts(2 * NODE_IDS.size());
+    private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+
+    /** Writes the configuration files, but starts no node. {@code extraSettings} is appended to each file. */
+    public InProcessCluster(Path directory, String extraSettings) throws IOException {
+        this.directory = directory;
+        Files.copy(Path.of("../examples/payments.yaml"), directory.resolve("schema.yaml"));
+        for (int nodeId : NODE_IDS) {
+            // Node 3 has another shard count, so that frames are also forwarded between shards.
+            String settings = """
+                    cluster_id: %s
+                    node_id: %d
+                    data_directory: data-%d
+                    schema: schema.yaml
+                    partition_count: 6
+                    shard_count: %d
+                    http_address: 127.0.0.1:%d
+                    nodes:
+                      - {id: 1, zone: a, address: "127.0.0.1:%d"}
+                      - {id: 2, zone: b, address: "127.0.0.1:%d"}
+                      - {id: 3, zone: c, address: "127.0.0.1:%d"}
+                    """.formatted(
+                            clusterId,
+                            nodeId,
+                            nodeId,
+                            nodeId == 3 ? 1 : 2,
+                            getHttpPort(nodeId),
+                            getPort(1),
+                            getPort(2),
+                            getPort(3));
+            Files.writeString(getConfigFile(nodeId), settings + extraSettings);
+        }
+    }
+
+    public static void waitUntil(String description, BooleanSupplier condition) {
+        long deadlineNanos = System.nanoTime() + WAIT_TIMEOUT.toNanos();
+        while (!condition.getAsBoolean()) {
+            assertThat(System.nanoTime() < deadlineNanos).as(description).isTrue();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(5));
+        }
+    }
+
+    public int getPort(int nodeId) {
+        return ports.get(nodeId - 1);
+    }
+
+    public int getHttpPort(int nodeId) {
+        return ports.get(NODE_IDS.size() + nodeId - 1);
+    }
+
+    public Path getConfigFile(int nodeId) {
+        return directory.resolve("node-%d.yaml".formatted(nodeId));
+    }
+
+    public void startNode(int nodeId) throws IOException {
+        nodes.put(nodeId, Node.start(getConfigFile(nodeId)));
+    }
+
+    /** Starts the nodes that are not running, and waits until all serve. */
+    public void startAllNodes() throws IOException {
+        for (int nodeId : NODE_IDS) {
+            if (!nodes.containsKey(nodeId)) {
+                startNode(nodeId);
+            }
+        }
+        waitUntil("every node serves", () -> nodes.values().stream().allMatch(Node::isServing));
+    }
+
+    public void stopNode(int nodeId) {
+        nodes.remove(nodeId).close();
+    }
+
+    public void stopAllNodes() {
+        try (ExecutorService executor = Executors.newCachedThreadPool()) {
+            nodes.values().forEach(node -> executor.execute(node::close));
+        }
+        nodes.clear();
+    }
+
+    public void deleteMarker(int nodeId) throws IOException {
+        Files.deleteIfExists(MarkerFile.getPath(clusterId, nodeId));
+    }
+
+    /** Deletes a file tree inside a stopped node's data directory; the empty string names all of it. */
+    public void deleteData(int nodeId, String relativePath) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory.resolve("data-" + nodeId).resolve(relativePath))) {
+            for (Path path : paths.sorted(Comparator.reverseOrder()).toList()) {
+                Files.delete(path);
+            }
+        }
+    }
+
+    public VelocityClient connectClient() {
+        return VelocityClient.builder()
+                .servers(NODE_IDS.stream().map(id -> "127.0.0.1:" + getPort(id)).collect(Collectors.joining(",")))
+                .zone("a")
+                .timeout(WAIT_TIMEOUT)
+                .connect();
+    }
+
+    @Override
+    public void close() throws IOException {
+        stopAllNodes();
+        for (int nodeId : NODE_IDS) {
+            deleteMarker(nodeId);
+        }
+    }
+
+    private static List<Integer> findFreePorts(int count) {
+        return new Random()
+                .ints(MIN_PORT, MAX_PORT)
+                .distinct()
+                .filter(InProcessCluster::isPortFree)
+                .limit(count)
+                .boxed()
+                .toList();
+    }
+
+    private static boolean isPortFree(int port) {
+        try (ServerSocket socket = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+            return socket.isBound();
+        } catch (IOException exception) {
+            return false;
+        }
+    }
+}
