@@ -82,8 +82,14 @@ final class EventCalls {
     }
 
     static CompletableFuture<EventResult> readEvent(
-            Call call, String streamName, String key, String id, ReadOptions options) {
+            Call call, String streamName, @Nullable String keyName, String key, String id, ReadOptions options) {
         StreamCodec stream = call.cluster().getStream(streamName);
+        if (keyName != null && stream.getKeyIndex(keyName) != 0) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_KEY_NAME,
+                    "key name '%s' is a secondary key; events are stored under the primary key, %s"
+                            .formatted(keyName, stream.getKeyLabel(0)));
+        }
         ByteWriter query = new ByteWriter().writeVarLong(stream.getId());
         FieldCodec.writeKey(query, "id", id);
         int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(0), key);

@@ -82,7 +82,13 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Reads the event {@code id} of the primary key value {@code key}. */
     public CompletableFuture<EventResult> readEventAsync(String stream, String key, String id, ReadOptions options) {
-        return startCall(options.timeout(), call -> EventCalls.readEvent(call, stream, key, id, options));
+        return startCall(options.timeout(), call -> EventCalls.readEvent(call, stream, null, key, id, options));
+    }
+
+    /** Reads an event, and fails with {@code UNKNOWN_KEY_NAME} unless {@code keyName} is the primary key's name. */
+    public CompletableFuture<EventResult> readEventAsync(
+            String stream, String keyName, String key, String id, ReadOptions options) {
+        return startCall(options.timeout(), call -> EventCalls.readEvent(call, stream, keyName, key, id, options));
     }
 
     public EventResult readEvent(String stream, String key, String id, ReadOptions options) {

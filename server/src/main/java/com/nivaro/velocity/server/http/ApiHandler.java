@@ -1,0 +1,177 @@
+package com.nivaro.velocity.server.http;
+
+import com.nivaro.velocity.client.AppendOptions;
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.Futures;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpRequest;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Translates complete HTTP requests into calls of the client. Thread-safe. */
+final class ApiHandler {
+    private static final long DEFAULT_TIMEOUT_MILLIS = 2_000;
+    private static final long STATUS_TIMEOUT_MILLIS = 1_000;
+    private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
+
+    /** A response with status 405, which needs an {@code Allow} header. */
+    record MethodNotAllowed(Problem problem, String allowedMethods) {}
+
+    private final VelocityClient client;
+    private final BooleanSupplier isServing;
+
+    ApiHandler(VelocityClient client, BooleanSupplier isServing) {
+        this.client = client;
+        this.isServing = isServing;
+    }
+
+    /** Returns a future of {@link MethodNotAllowed} or of a value that {@link ResultJson} renders. Never throws. */
+    CompletableFuture<?> handleRequest(HttpRequest request, ByteWriter body) {
+        try {
+            RequestTarget target = RequestTarget.parse(request.uri());
+            Route route = Route.find(target.segments());
+            if (route == null) {
+                throw new VelocityException(ErrorCode.NOT_FOUND, "no route matches the path");
+            }
+            if (!route.allowsMethod(request.method())) {
+                String allowedMethods = route.getAllowedMethods();
+                return CompletableFuture.completedFuture(new MethodNotAllowed(
+                        Problem.createMethodNotAllowed(request.method(), allowedMethods), allowedMethods));
+            }
+            target.requireKnownParameters(route.getParameterNames());
+            return callRoute(route, target, request.headers(), body);
+        } catch (RuntimeException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    private CompletableFuture<?> callRoute(Route route, RequestTarget target, HttpHeaders headers, ByteWriter body) {
+        List<String> path = target.segments();
+        return switch (route) {
+            case APPEND ->
+                append(
+                        path.get(3),
+                        StrictJsonReader.parseBody(body, RequestBodies::readAppend),
+                        getAppendOptions(target, 0));
+            case APPEND_BATCH -> appendBatch(path.get(3), target, body);
+            case READ_KEY -> client.readAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
+            case READ_KEYS -> readKeys(path.get(3), target, body);
+            case READ_EVENT ->
+                client.readEventAsync(path.get(3), path.get(5), path.get(6), path.get(8), getReadOptions(target))
+                        .thenApply(result -> result.event() == null ? Problem.createMissingEvent(result) : result);
+            case DECIDE -> decide(path.get(3), path.get(5), target, headers, body);
+            case FIND_OUTCOME ->
+                client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target))
+                        .thenApply(outcome -> outcome.orElseThrow(() -> new VelocityException(
+                                ErrorCode.NOT_FOUND, "the decision has no outcome for this idempotency key")));
+            case READ_OUTCOMES -> readOutcomes(path.get(3), target);
+            case STATUS -> client.getStatusAsync(target.getTimeout(STATUS_TIMEOUT_MILLIS));
+            case HEALTH -> CompletableFuture.completedFuture(Map.of("status", "ok"));
+            case READINESS ->
+                CompletableFuture.completedFuture(
+                        isServing.getAsBoolean() && client.isClusterKnown()
+                                ? Map.of("status", "ready")
+                                : Problem.of(
+                                        ErrorCode.NO_QUORUM,
+                                        "this node does not serve all of its partitions; see /v1/status"));
+        };
+    }
+
+    private CompletableFuture<AppendResult> append(String stream, RequestBodies.Append append, AppendOptions options) {
+        return client.appendAsync(
+                stream,
+                append.event(),
+                append.include().isEmpty()
+                        ? options
+                        : options.withInclude(Stream.concat(options.include().stream(), append.include().stream())
+                                .toList()));
+    }
+
+    private CompletableFuture<?> appendBatch(String stream, RequestTarget target, ByteWriter body) {
+        List<CompletableFuture<RequestBodies.Append>> appends = StrictJsonReader.parseBody(
+                body, json -> RequestBodies.readBatch(json, "events", RequestBodies::readAppend));
+        AppendOptions options = getAppendOptions(target, appends.size());
+        return callForEach(appends, append -> append(stream, append, options));
+    }
+
+    private CompletableFuture<?> readKeys(String stream, RequestTarget target, ByteWriter body) {
+        List<CompletableFuture<RequestBodies.KeyRead>> reads = StrictJsonReader.parseBody(
+                body, json -> RequestBodies.readBatch(json, "keys", RequestBodies::readKeyRead));
+        ReadOptions options = target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.size());
+        return callForEach(reads, read -> {
+            String eventId = read.eventId();
+            return eventId == null
+                    ? client.readAsync(stream, read.keyName(), read.keyValue(), options)
+                    : client.readEventAsync(stream, read.keyName(), read.keyValue(), eventId, options);
+        });
+    }
+
+    private CompletableFuture<?> decide(
+            String stream, String decision, RequestTarget target, HttpHeaders headers, ByteWriter body) {
+        List<String> keys = headers.getAll(IDEMPOTENCY_KEY_HEADER);
+        if (keys.size() != 1) {
+            throw StrictJsonReader.createInputError("header '%s' is required exactly once, but occurs %d times"
+                    .formatted(IDEMPOTENCY_KEY_HEADER, keys.size()));
+        }
+        String idempotencyKey = RequestTarget.decodeUtf8(keys.getFirst(), IDEMPOTENCY_KEY_HEADER);
+        DecisionRequest request =
+                StrictJsonReader.parseBody(body, json -> RequestBodies.readDecision(json, decision, idempotencyKey));
+        return client.decideAsync(stream, request.withTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS)));
+    }
+
+    private CompletableFuture<?> readOutcomes(String stream, RequestTarget target) {
+        String cursor = target.getValue("after");
+        int limit = (int) target.getLong(
+                "limit", 1, VelocityClient.MAX_OUTCOME_PAGE_SIZE, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE);
+        return client.readOutcomesAsync(stream, "".equals(cursor) ? null : cursor, limit, getReadOptions(target));
+    }
+
+    /** Returns an answer or a problem for each element. An unknown stream fails the whole request. */
+    private static <T> CompletableFuture<?> callForEach(
+            List<CompletableFuture<T>> elements, Function<T, CompletableFuture<?>> operation) {
+        CompletableFuture<?>[] results = new CompletableFuture<?>[elements.size()];
+        for (int index = 0; index < results.length; index++) {
+            CompletableFuture<T> element = elements.get(index);
+            CompletableFuture<?> answer =
+                    element.isCompletedExceptionally() ? element : operation.apply(element.join());
+            results[index] = answer.handle(ApiHandler::toElementResult);
+        }
+        return CompletableFuture.allOf(results)
+                .thenApply(ignored -> Map.of(
+                        "results",
+                        Arrays.stream(results).map(CompletableFuture::join).toList()));
+    }
+
+    private static Object toElementResult(@Nullable Object answer, @Nullable Throwable failure) {
+        if (failure == null) {
+            return Objects.requireNonNull(answer);
+        }
+        if (Futures.unwrapFailure(failure) instanceof VelocityException exception
+                && exception.getCode() == ErrorCode.UNKNOWN_STREAM) {
+            throw exception;
+        }
+        return Problem.fromFailure(failure);
+    }
+
+    /** The default timeout grows by one millisecond per event of a batch. */
+    private static AppendOptions getAppendOptions(RequestTarget target, int batchSize) {
+        return new AppendOptions(target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize), target.getValues("include"));
+    }
+
+    private static ReadOptions getReadOptions(RequestTarget target) {
+        return target.getReadOptions(DEFAULT_TIMEOUT_MILLIS);
+    }
+}

@@ -1,0 +1,230 @@
+package com.nivaro.velocity.server.http;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.TooLongHttpHeaderException;
+import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the requests of one connection, one at a time and in order. It stops reading while a pipelined request waits
+ * or a response is unsent, so a connection holds one body or response and one socket read.
+ */
+final class HttpConnection extends ChannelInboundHandlerAdapter {
+    static final int MAX_BODY_BYTES = 16 * 1024 * 1024;
+
+    /** A body or response up to this size is covered by the connection limit, and not counted in the shared budget. */
+    private static final int UNCOUNTED_BYTES = 16 * 1024;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
+
+    private final ApiHandler api;
+    private final BufferBudget budget;
+
+    /** Decoded messages, and the end of the input, that wait for the current response. */
+    private final Queue<Object> waitingMessages = new ArrayDeque<>();
+
+    /** The request whose body is arriving; null while a refused body is being discarded. */
+    private @Nullable HttpRequest request;
+
+    private ByteWriter body = new ByteWriter(0);
+    private long countedBytes;
+    private boolean executing;
+    private boolean responding;
+    private boolean receivingBody;
+    private boolean keepAlive = true;
+
+    HttpConnection(ApiHandler api, BufferBudget budget) {
+        this.api = api;
+        this.budget = budget;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (responding || !waitingMessages.isEmpty()) {
+            waitingMessages.add(message);
+            context.channel().config().setAutoRead(false);
+        } else {
+            receiveMessage(context, message);
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event instanceof ChannelInputShutdownEvent) {
+            channelRead(context, event);
+        } else if (event instanceof IdleStateEvent && !executing) {
+            context.close();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        waitingMessages.forEach(ReferenceCountUtil::release);
+        waitingMessages.clear();
+        if (!responding) {
+            countBufferedBytes(0);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (!(cause instanceof IOException)) {
+            LOGGER.warn("closing an HTTP connection after {}", cause.getClass().getName());
+        }
+        context.close();
+    }
+
+    private void receiveMessage(ChannelHandlerContext context, Object message) {
+        try {
+            if (!(message instanceof HttpObject part) || !context.channel().isActive()) {
+                context.close();
+            } else if (part.decoderResult().isFailure()) {
+                refuseMalformedRequest(context, part);
+            } else if (part instanceof HttpRequest head) {
+                receiveHead(context, head);
+            } else {
+                receiveContent(context, (HttpContent) part);
+            }
+        } finally {
+            ReferenceCountUtil.release(message);
+        }
+    }
+
+    private void refuseMalformedRequest(ChannelHandlerContext context, HttpObject part) {
+        HttpRequest head = part instanceof HttpRequest failedHead ? failedHead : request;
+        keepAlive = false;
+        receivingBody = false;
+        if (head == null) {
+            context.close();
+            return;
+        }
+        Throwable cause = part.decoderResult().cause();
+        boolean tooLong = cause instanceof TooLongHttpLineException || cause instanceof TooLongHttpHeaderException;
+        sendResponse(
+                context,
+                head,
+                tooLong
+                        ? Problem.of(ErrorCode.TOO_LARGE, String.valueOf(cause.getMessage()))
+                        : Problem.of(ErrorCode.INVALID_INPUT, "the request is not valid HTTP/1.1"));
+    }
+
+    private void receiveHead(ChannelHandlerContext context, HttpRequest head) {
+        request = head;
+        receivingBody = true;
+        keepAlive = HttpUtil.isKeepAlive(head);
+        long contentLength = HttpUtil.getContentLength(head, 0L);
+        boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
+        if (contentLength > MAX_BODY_BYTES) {
+            // A caller that waits for 100 Continue may or may not send the body, so the connection cannot be reused.
+            keepAlive &= !expectsContinue;
+            sendResponse(context, head, describeOversizedBody());
+            return;
+        }
+        body = new ByteWriter((int) Math.min(contentLength, UNCOUNTED_BYTES));
+        if (expectsContinue) {
+            context.writeAndFlush(
+                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
+                    context.voidPromise());
+        }
+    }
+
+    private void receiveContent(ChannelHandlerContext context, HttpContent content) {
+        HttpRequest head = request;
+        receivingBody = !(content instanceof LastHttpContent);
+        int length = content.content().readableBytes();
+        if (head == null) {
+            closeIfFinished(context);
+        } else if (length > MAX_BODY_BYTES - body.getSize()) {
+            sendResponse(context, head, describeOversizedBody());
+        } else if (!countBufferedBytes(body.getSize() + length)) {
+            sendResponse(
+                    context,
+                    head,
+                    Problem.of(
+                            ErrorCode.OVERLOADED,
+                            "large requests and responses exceed this node's limit of %d bytes"
+                                    .formatted(budget.getLimitBytes())));
+        } else {
+            int offset = body.reserveBytes(length);
+            content.content().readBytes(body.getArray(), offset, length);
+            if (!receivingBody) {
+                executeRequest(context, head);
+            }
+        }
+    }
+
+    private void executeRequest(ChannelHandlerContext context, HttpRequest head) {
+        executing = true;
+        responding = true;
+        // Rendering happens on this connection's thread, to keep it off the client's single I/O thread.
+        api.handleRequest(head, body)
+                .whenCompleteAsync(
+                        (result, failure) ->
+                                sendResponse(context, head, failure == null ? result : Problem.fromFailure(failure)),
+                        context.executor());
+    }
+
+    private void sendResponse(ChannelHandlerContext context, HttpRequest head, Object result) {
+        request = null;
+        body = new ByteWriter(0);
+        executing = false;
+        responding = true;
+        FullHttpResponse response = HttpResponses.createResponse(context.alloc(), head, result, keepAlive);
+        // A response is sent even over the budget, which then refuses large bodies until it has drained.
+        countBufferedBytes(response.content().readableBytes());
+        context.writeAndFlush(response).addListener(written -> {
+            responding = false;
+            countBufferedBytes(0);
+            closeIfFinished(context);
+            if (!waitingMessages.isEmpty()) {
+                context.executor().execute(() -> receiveWaitingMessages(context));
+            }
+        });
+    }
+
+    private void receiveWaitingMessages(ChannelHandlerContext context) {
+        while (!responding && !waitingMessages.isEmpty()) {
+            receiveMessage(context, waitingMessages.remove());
+        }
+        context.channel().config().setAutoRead(waitingMessages.isEmpty());
+    }
+
+    /** Closing before a refused body has arrived would reset the connection, and the caller could lose the response. */
+    private void closeIfFinished(ChannelHandlerContext context) {
+        if (!keepAlive && !receivingBody) {
+            context.close();
+        }
+    }
+
+    /** Sets this connection's share of the budget, and returns whether it fits. */
+    private boolean countBufferedBytes(long bufferedBytes) {
+        long newCountedBytes = Math.max(0, bufferedBytes - UNCOUNTED_BYTES);
+        boolean fits = newCountedBytes == countedBytes || budget.addBytes(newCountedBytes - countedBytes);
+        countedBytes = newCountedBytes;
+        return fits;
+    }
+
+    private static Problem describeOversizedBody() {
+        return Problem.of(ErrorCode.TOO_LARGE, "the body exceeds the limit of %d bytes".formatted(MAX_BODY_BYTES));
+    }
+}

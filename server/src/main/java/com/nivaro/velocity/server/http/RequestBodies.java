@@ -1,0 +1,107 @@
+package com.nivaro.velocity.server.http;
+
+import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Decodes the request bodies of {@code docs/http-api.md}. The client checks them against the schema. */
+final class RequestBodies {
+    private static final int MAX_BATCH_SIZE = 10_000;
+    private static final int MAX_INCLUDE_COUNT = 64;
+
+    /** An event and the secondary keys to include in its answer. */
+    record Append(Event event, List<String> include) {}
+
+    /** One element of the POST form of reads: a stored event if {@code eventId} is set, otherwise aggregates. */
+    record KeyRead(
+            String keyName, String keyValue, @Nullable String eventId) {}
+
+    private RequestBodies() {}
+
+    static Append readAppend(StrictJsonReader json) {
+        Map<String, Object> members = json.readObject("event", name -> switch (name) {
+            case "id" -> json.readString(name);
+            case "time" -> json.readLong(name);
+            case "fields" -> json.readObject(name, json::readScalar);
+            case "include" -> json.readArray(name, MAX_INCLUDE_COUNT, () -> json.readString("include[]"));
+            default -> throw createUnknownMemberError(name, "id, time, fields, include");
+        });
+        Event event = Event.withId(getString(members, "id"));
+        if (members.get("time") instanceof Long time) {
+            event = event.withTime(time);
+        }
+        for (Map.Entry<?, ?> field :
+                ((Map<?, ?>) StrictJsonReader.requireMember(members.get("fields"), "fields")).entrySet()) {
+            String name = (String) field.getKey();
+            event = switch (field.getValue()) {
+                case Long number -> event.with(name, number);
+                case Boolean flag -> event.with(name, flag);
+                default -> event.with(name, (String) field.getValue());
+            };
+        }
+        return new Append(
+                event,
+                members.get("include") instanceof List<?> names
+                        ? names.stream().map(String.class::cast).toList()
+                        : List.of());
+    }
+
+    static KeyRead readKeyRead(StrictJsonReader json) {
+        Map<String, Object> members = json.readObject("key", name -> switch (name) {
+            case "key_name", "key_value", "event_id" -> json.readString(name);
+            default -> throw createUnknownMemberError(name, "key_name, key_value, event_id");
+        });
+        return new KeyRead(
+                getString(members, "key_name"), getString(members, "key_value"), (String) members.get("event_id"));
+    }
+
+    static DecisionRequest readDecision(StrictJsonReader json, String decision, String idempotencyKey) {
+        Map<String, Object> members = json.readObject("body", name -> switch (name) {
+            case "key", "event_id" -> json.readString(name);
+            case "parameters" -> json.readObject(name, json::readScalar);
+            default -> throw createUnknownMemberError(name, "key, event_id, parameters");
+        });
+        DecisionRequest request = DecisionRequest.of(decision, idempotencyKey, getString(members, "key"));
+        if (members.get("event_id") instanceof String eventId) {
+            request = request.withEventId(eventId);
+        }
+        for (Map.Entry<?, ?> parameter : ((Map<?, ?>) members.getOrDefault("parameters", Map.of())).entrySet()) {
+            String name = (String) parameter.getKey();
+            request = switch (parameter.getValue()) {
+                case Long number -> request.with(name, number);
+                case Boolean flag -> request.with(name, flag);
+                default -> request.with(name, (String) parameter.getValue());
+            };
+        }
+        return request;
+    }
+
+    /** Reads an object whose only member is the array {@code arrayName}. An invalid element is a failed future. */
+    static <T> List<CompletableFuture<T>> readBatch(
+            StrictJsonReader json, String arrayName, Function<StrictJsonReader, T> elementDecoder) {
+        List<CompletableFuture<T>> elements = new ArrayList<>();
+        Map<String, Object> members = json.readObject("body", name -> {
+            if (!name.equals(arrayName)) {
+                throw createUnknownMemberError(name, arrayName);
+            }
+            return elements.addAll(
+                    json.readIndependentElements(name, MAX_BATCH_SIZE, () -> elementDecoder.apply(json)));
+        });
+        StrictJsonReader.requireMember(members.get(arrayName), arrayName);
+        return elements;
+    }
+
+    private static String getString(Map<String, Object> members, String name) {
+        return (String) StrictJsonReader.requireMember(members.get(name), name);
+    }
+
+    private static VelocityException createUnknownMemberError(String name, String expectedNames) {
+        return StrictJsonReader.createInputError("unknown member '%s'; expected %s".formatted(name, expectedNames));
+    }
+}

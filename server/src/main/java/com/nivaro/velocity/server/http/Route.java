@@ -1,0 +1,66 @@
+package com.nivaro.velocity.server.http;
+
+import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The method, path and query parameters of each operation. In a path, {@code *} matches any one segment. */
+enum Route {
+    APPEND(HttpMethod.POST, "/v1/streams/*/events", "include"),
+    READ_KEY(HttpMethod.GET, "/v1/streams/*/keys/*/*", "min_position max_staleness_ms sources"),
+    APPEND_BATCH(HttpMethod.POST, "/v1/streams/*/events/batch", "include"),
+    READ_KEYS(HttpMethod.POST, "/v1/streams/*/keys/read", "min_position max_staleness_ms sources"),
+    READ_EVENT(HttpMethod.GET, "/v1/streams/*/keys/*/*/events/*", "min_position max_staleness_ms"),
+    DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", ""),
+    FIND_OUTCOME(HttpMethod.GET, "/v1/streams/*/decisions/*/outcomes/*", "min_position max_staleness_ms"),
+    READ_OUTCOMES(HttpMethod.GET, "/v1/streams/*/outcomes", "after limit min_position max_staleness_ms"),
+    STATUS(HttpMethod.GET, "/v1/status", ""),
+    HEALTH(HttpMethod.GET, "/healthz", ""),
+    READINESS(HttpMethod.GET, "/readyz", "");
+
+    private static final List<Route> ROUTES = List.of(values());
+
+    @SuppressWarnings("ImmutableEnumChecker") // Netty's HttpMethod is immutable but not annotated.
+    private final HttpMethod method;
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> pattern;
+
+    @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
+    private final List<String> parameterNames;
+
+    Route(HttpMethod method, String path, String parameterNames) {
+        this.method = method;
+        pattern = List.of(path.split("/", -1));
+        this.parameterNames = List.of(("timeout_ms " + parameterNames).strip().split(" ", -1));
+    }
+
+    static @Nullable Route find(List<String> segments) {
+        for (Route route : ROUTES) {
+            if (route.matchesPath(segments)) {
+                return route;
+            }
+        }
+        return null;
+    }
+
+    boolean allowsMethod(HttpMethod requestMethod) {
+        return method.equals(requestMethod.equals(HttpMethod.HEAD) ? HttpMethod.GET : requestMethod);
+    }
+
+    String getAllowedMethods() {
+        return method.equals(HttpMethod.GET) ? "GET, HEAD" : method.name();
+    }
+
+    List<String> getParameterNames() {
+        return parameterNames;
+    }
+
+    private boolean matchesPath(List<String> segments) {
+        boolean matches = segments.size() == pattern.size();
+        for (int index = 0; matches && index < pattern.size(); index++) {
+            matches = pattern.get(index).equals("*") || pattern.get(index).equals(segments.get(index));
+        }
+        return matches;
+    }
+}
