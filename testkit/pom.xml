@@ -30,4 +30,19 @@
       <artifactId>jctools-core</artifactId>
     </dependency>
   </dependencies>
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <!-- The defaults of every workload. -->
+      <resource>
+        <directory>../workloads</directory>
+        <targetPath>workloads</targetPath>
+        <includes>
+          <include>peak.yaml</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -27,6 +27,7 @@ import picocli.CommandLine.ScopeType;
         usageHelpWidth = 110,
         subcommands = {
             ClusterCommand.class,
+            LoadCommand.class,
             HelpCommand.class,
         })
 public final class VelocityCommand {

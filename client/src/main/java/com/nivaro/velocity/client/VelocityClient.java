@@ -190,6 +190,13 @@ public final class VelocityClient implements AutoCloseable {
         return waitForCluster(null).getLayout();
     }
 
+    /** Returns how many connections this client maintains: one to each shard of each node. */
+    public int getConnectionCount() {
+        return getLayout().getNodes().stream()
+                .mapToInt(node -> submitter.getShardCount(node.id()))
+                .sum();
+    }
+
     public SchemaDescriptor getSchema() {
         return waitForCluster(null).getSchema();
     }

@@ -1,0 +1,68 @@
+package com.nivaro.velocity.testkit.history;
+
+import com.nivaro.velocity.testkit.history.RowTable.Column;
+import java.lang.foreign.Arena;
+import org.jspecify.annotations.Nullable;
+
+/** Every event that has a verified card or a verified merchant. */
+public final class EventTable extends WriteTable {
+    private static final Column CARD = LAST_SHARED_COLUMN.createNext(Integer.BYTES);
+    private static final Column MERCHANT = CARD.createNext(Integer.BYTES);
+    private static final Column RELATIVE_TIME_MILLIS = MERCHANT.createNext(Integer.BYTES);
+
+    private final long originMillis;
+    private final KeyNames names;
+
+    EventTable(Arena arena, long originMillis, KeyNames names, ViolationLog violations) {
+        super(arena, RELATIVE_TIME_MILLIS, violations);
+        this.originMillis = originMillis;
+        this.names = names;
+    }
+
+    /** Adds an event before its first attempt is sent, and returns its row. */
+    public int addEvent(long eventIndex, int card, int merchant, int amount, long timeMillis, long sentNanos) {
+        int row = addWrite(eventIndex, amount, sentNanos);
+        table.set(row, CARD, card);
+        table.set(row, MERCHANT, merchant);
+        table.set(row, RELATIVE_TIME_MILLIS, timeMillis - originMillis);
+        return row;
+    }
+
+    public int getCard(int row) {
+        return table.getInt(row, CARD);
+    }
+
+    public int getMerchant(int row) {
+        return table.getInt(row, MERCHANT);
+    }
+
+    public long getTimeMillis(int row) {
+        return originMillis + table.get(row, RELATIVE_TIME_MILLIS);
+    }
+
+    /** Checks a read of the event that was sent after its outcome was resolved; {@code null} means not found. */
+    public void checkStoredEvent(int row, @Nullable StoredEvent stored) {
+        if (stored == null) {
+            if (isAcknowledged(row)) {
+                violations.add(ViolationKind.LOST_EVENT, () -> describeWrite(row) + " is not stored");
+            }
+        } else if (isRefused(row)) {
+            violations.add(ViolationKind.REFUSED_WRITE_APPLIED, () -> describeWrite(row) + " is stored as " + stored);
+        } else if (!stored.position().equals(getPosition(row))
+                || stored.timeMillis() != getTimeMillis(row)
+                || stored.amount() != getAmount(row)
+                || !stored.merchantId().equals(names.getMerchantId(getMerchant(row)))) {
+            violations.add(ViolationKind.WRONG_STORED_EVENT, () -> describeWrite(row) + " is stored as " + stored);
+        }
+    }
+
+    @Override
+    String describeIdentity(int row) {
+        return "event id=%s card=%s merchant=%s time=%d"
+                .formatted(
+                        names.getEventId(getEventIndex(row)),
+                        names.getCardNumber(getCard(row)),
+                        names.getMerchantId(getMerchant(row)),
+                        getTimeMillis(row));
+    }
+}

@@ -1,0 +1,108 @@
+package com.nivaro.velocity.testkit.history;
+
+import java.lang.foreign.Arena;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The record of one run. It must contain every event of each key for which it has an answer, and every refund of each
+ * charge. Any thread may record; {@link #check} runs once, after recording has ended.
+ */
+public final class History implements AutoCloseable {
+    private final Arena arena = Arena.ofShared();
+    private final ViolationLog violations = new ViolationLog();
+    private final HistoryOptions options;
+    private final EventTable events;
+    private final RefundTable refunds;
+    private final AnswerTable cardAnswers;
+    private final AnswerTable merchantAnswers;
+
+    public History(HistoryOptions options, KeyNames names) {
+        this.options = options;
+        events = new EventTable(arena, options.originMillis(), names, violations);
+        refunds = new RefundTable(arena, names, violations);
+        cardAnswers = new AnswerTable(arena, 0, card -> "card=" + names.getCardNumber(card));
+        merchantAnswers = new AnswerTable(
+                arena, options.partitionCount(), merchant -> "merchant=" + names.getMerchantId(merchant));
+    }
+
+    public EventTable getEvents() {
+        return events;
+    }
+
+    public RefundTable getRefunds() {
+        return refunds;
+    }
+
+    public ViolationLog getViolations() {
+        return violations;
+    }
+
+    public void addCardAnswer(AggregateAnswer answer) {
+        cardAnswers.addAnswer(answer);
+    }
+
+    /** Adds an answer that reflects each partition through its offset in {@code offsetBySource}, or not at all. */
+    public void addMerchantAnswer(AggregateAnswer answer, Map<Integer, Long> offsetBySource) {
+        int row = merchantAnswers.addAnswer(answer);
+        offsetBySource.forEach((source, offset) -> merchantAnswers.setSourceOffset(row, source, offset));
+    }
+
+    public int getCardAnswerCount() {
+        return cardAnswers.getRowCount();
+    }
+
+    public int getMerchantAnswerCount() {
+        return merchantAnswers.getRowCount();
+    }
+
+    public long getByteCount() {
+        return events.table.getByteCount()
+                + refunds.table.getByteCount()
+                + cardAnswers.getByteCount()
+                + merchantAnswers.getByteCount();
+    }
+
+    /** Checks the whole history in O(n log n), and adds what it finds to {@link #getViolations}. */
+    public void check() {
+        for (WriteTable writes : List.of(events, refunds)) {
+            writes.streamRows()
+                    .filter(writes::isUnresolved)
+                    .forEach(row -> violations.add(ViolationKind.UNVERIFIED, () -> writes.describeWrite(row)));
+        }
+        OrderChecker orderChecker = new OrderChecker(options, violations);
+        List<AggregateChecker> aggregateCheckers = List.of(
+                new AggregateChecker(events, events::getCard, cardAnswers, options.windowMillis(), orderChecker),
+                new AggregateChecker(
+                        events, events::getMerchant, merchantAnswers, options.windowMillis(), orderChecker));
+        int[][] eventRows = splitAcknowledgedRows(events);
+        int[][] refundRows = splitAcknowledgedRows(refunds);
+        int[][] cardAnswerRows =
+                Rows.splitByPartition(cardAnswers.streamRows(), cardAnswers::getPartition, options.partitionCount());
+        for (int partition = 0; partition < options.partitionCount(); partition++) {
+            List<WriteSequence> sequences = List.of(
+                    new WriteSequence(events, eventRows[partition]), new WriteSequence(refunds, refundRows[partition]));
+            for (WriteSequence sequence : sequences) {
+                sequences.forEach(subjects -> orderChecker.checkWrites(subjects, sequence));
+                for (int row : cardAnswerRows[partition]) {
+                    orderChecker.checkFreshness(cardAnswers, row, sequence, cardAnswers.getOffset(row));
+                }
+            }
+            for (AggregateChecker checker : aggregateCheckers) {
+                checker.addPartition(partition, eventRows[partition]);
+            }
+        }
+        aggregateCheckers.forEach(checker -> checker.checkAnswers(violations));
+        new RefundChecker(refunds, violations).checkRefunds();
+    }
+
+    private int[][] splitAcknowledgedRows(WriteTable writes) {
+        return Rows.splitByPartition(
+                writes.streamRows().filter(writes::isAcknowledged), writes::getPartition, options.partitionCount());
+    }
+
+    @Override
+    public void close() {
+        arena.close();
+    }
+}

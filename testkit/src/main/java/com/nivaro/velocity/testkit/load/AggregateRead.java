@@ -1,0 +1,86 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.ReadResult;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.testkit.history.AggregateAnswer;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A read of the count and spend of a card or a merchant. */
+final class AggregateRead extends Request<ReadResult> {
+    private final boolean isMerchant;
+    private final int key;
+    private final long maxStalenessMillis;
+    private final @Nullable AppendResult tokenSource;
+
+    /** If there is a {@code tokenSource}, it acknowledged an event of {@code key}. */
+    AggregateRead(
+            RunContext context,
+            boolean isMerchant,
+            int key,
+            long maxStalenessMillis,
+            @Nullable AppendResult tokenSource) {
+        super(context);
+        this.isMerchant = isMerchant;
+        this.key = key;
+        this.maxStalenessMillis = maxStalenessMillis;
+        this.tokenSource = tokenSource;
+    }
+
+    @Override
+    CompletableFuture<ReadResult> sendAttempt(VelocityClient client) {
+        ReadOptions options = ReadOptions.DEFAULTS.withMaxStalenessMillis(maxStalenessMillis);
+        if (tokenSource != null) {
+            options = options.withMinPosition(tokenSource.getToken());
+        }
+        if (isMerchant && isVerified()) {
+            options = options.withSources();
+        }
+        return client.readAsync(PaymentsSchema.STREAM, getKeyName(), getKeyValue(), options);
+    }
+
+    @Override
+    void recordAnswer(ReadResult result, long sentNanos, long receivedNanos) {
+        if (!isVerified()) {
+            return;
+        }
+        AggregateAnswer answer = new AggregateAnswer(
+                key,
+                sentNanos,
+                receivedNanos,
+                maxStalenessMillis,
+                tokenSource == null ? null : Authorization.getEventPosition(tokenSource),
+                result.position(),
+                result.asOf(),
+                result.stale(),
+                result.stalenessMillis(),
+                result.aggregates().getLong(PaymentsSchema.COUNT),
+                result.aggregates().getLong(PaymentsSchema.SPEND));
+        if (isMerchant) {
+            context.history().addMerchantAnswer(answer, result.sources());
+        } else {
+            context.history().addCardAnswer(answer);
+        }
+    }
+
+    @Override
+    String describeRequest() {
+        return "read of %s=%s".formatted(getKeyName(), getKeyValue());
+    }
+
+    private boolean isVerified() {
+        return isMerchant
+                ? context.keys().isVerifiedMerchant(key)
+                : context.keys().isVerifiedCard(key);
+    }
+
+    private String getKeyName() {
+        return isMerchant ? PaymentsSchema.MERCHANT : PaymentsSchema.CARD;
+    }
+
+    private String getKeyValue() {
+        return isMerchant ? context.keys().getMerchantId(key) : context.keys().getCardNumber(key);
+    }
+}

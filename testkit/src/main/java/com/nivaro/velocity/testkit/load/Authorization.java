@@ -1,0 +1,121 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.testkit.history.AggregateAnswer;
+import com.nivaro.velocity.testkit.history.EventTable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** The append of one transaction. */
+final class Authorization extends Request<AppendResult> {
+    private final Transaction transaction;
+    private final long timeMillis;
+    private final int row;
+    private final @Nullable AcknowledgedCharges charges;
+
+    private Authorization(
+            RunContext context,
+            Transaction transaction,
+            long timeMillis,
+            int row,
+            @Nullable AcknowledgedCharges charges) {
+        super(context);
+        this.transaction = transaction;
+        this.timeMillis = timeMillis;
+        this.row = row;
+        this.charges = charges;
+    }
+
+    /** Creates a new event, which enters the history if one of its keys is verified. */
+    static Authorization createNew(
+            RunContext context, Transaction transaction, long timeMillis, long nowNanos, AcknowledgedCharges charges) {
+        int card = transaction.card();
+        int merchant = transaction.merchant();
+        int row = context.keys().isVerifiedCard(card) || context.keys().isVerifiedMerchant(merchant)
+                ? context.history()
+                        .getEvents()
+                        .addEvent(transaction.index(), card, merchant, transaction.amount(), timeMillis, nowNanos)
+                : KeySpace.NO_ROW;
+        return new Authorization(context, transaction, timeMillis, row, charges);
+    }
+
+    /** Recreates the event in {@code row} of the history. */
+    static Authorization createRetry(RunContext context, int row) {
+        EventTable events = context.history().getEvents();
+        Transaction transaction = context.transactions().createTransaction(events.getEventIndex(row));
+        return new Authorization(context, transaction, events.getTimeMillis(row), row, null);
+    }
+
+    /** Returns the position at which the event of {@code result} took effect. */
+    static Position getEventPosition(AppendResult result) {
+        Position originalPosition = result.originalPosition();
+        return originalPosition == null ? result.position() : originalPosition;
+    }
+
+    @Override
+    CompletableFuture<AppendResult> sendAttempt(VelocityClient client) {
+        return sendWithAmount(client, transaction.amount());
+    }
+
+    CompletableFuture<AppendResult> sendWithOtherAmount(VelocityClient client) {
+        return sendWithAmount(client, transaction.amount() + 1L);
+    }
+
+    private CompletableFuture<AppendResult> sendWithAmount(VelocityClient client, long amount) {
+        KeySpace keys = context.keys();
+        Event event = Event.withId(keys.getEventId(transaction.index()))
+                .withTime(timeMillis)
+                .with(PaymentsSchema.CARD, keys.getCardNumber(transaction.card()))
+                .with(PaymentsSchema.MERCHANT, keys.getMerchantId(transaction.merchant()))
+                .with(PaymentsSchema.AMOUNT, amount);
+        return client.appendAsync(PaymentsSchema.STREAM, event);
+    }
+
+    @Override
+    void recordAnswer(AppendResult result, long sentNanos, long receivedNanos) {
+        if (row != KeySpace.NO_ROW) {
+            recordVerifiedAnswer(result, sentNanos, receivedNanos);
+        }
+        if (charges != null) {
+            charges.addCharge(transaction, result);
+        }
+    }
+
+    private void recordVerifiedAnswer(AppendResult result, long sentNanos, long receivedNanos) {
+        Position eventPosition = getEventPosition(result);
+        context.history().getEvents().recordAcknowledgement(row, eventPosition, result.isDuplicate(), receivedNanos);
+        if (context.keys().isVerifiedCard(transaction.card())) {
+            context.history()
+                    .addCardAnswer(new AggregateAnswer(
+                            transaction.card(),
+                            sentNanos,
+                            receivedNanos,
+                            /* maxStalenessMillis= */ 0,
+                            eventPosition,
+                            result.position(),
+                            result.asOf(),
+                            /* stale= */ false,
+                            /* stalenessMillis= */ 0,
+                            result.aggregates().getLong(PaymentsSchema.COUNT),
+                            result.aggregates().getLong(PaymentsSchema.SPEND)));
+        }
+    }
+
+    @Override
+    void recordFailure(boolean outcomeUnknown) {
+        if (row != KeySpace.NO_ROW) {
+            context.history().getEvents().recordFailure(row, outcomeUnknown);
+        }
+    }
+
+    @Override
+    String describeRequest() {
+        return "append of event id=%s card=%s"
+                .formatted(
+                        context.keys().getEventId(transaction.index()),
+                        context.keys().getCardNumber(transaction.card()));
+    }
+}

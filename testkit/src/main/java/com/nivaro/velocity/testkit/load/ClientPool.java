@@ -1,0 +1,116 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadFactory;
+
+/** The clients of a run, equally many per zone. Client i is in zone {@code i % zoneCount}. Thread-safe. */
+final class ClientPool implements AutoCloseable {
+    private static final ThreadFactory DEFAULT_THREAD_FACTORY =
+            Thread.ofPlatform().name("load-client-", 0).daemon().factory();
+    private static final int MAX_IN_FLIGHT_PER_CLIENT = 1 << 22;
+
+    private final Workload workload;
+    private final LoadOptions options;
+    private final List<String> zones;
+    private final int partitionCount;
+    private final int connectionsPerClient;
+    private final List<VelocityClient> clients = new ArrayList<>();
+
+    private ClientPool(Workload workload, LoadOptions options, VelocityClient discoveryClient) {
+        this.workload = workload;
+        this.options = options;
+        ClusterLayout layout = discoveryClient.getLayout();
+        partitionCount = layout.getPartitionCount();
+        connectionsPerClient = discoveryClient.getConnectionCount();
+        zones = List.copyOf(new TreeSet<>(
+                options.threadFactoryByZone().isEmpty()
+                        ? layout.getNodes().stream().map(NodeAddress::zone).toList()
+                        : options.threadFactoryByZone().keySet()));
+    }
+
+    static ClientPool connect(Workload workload, LoadOptions options) {
+        Map<String, ThreadFactory> factories = options.threadFactoryByZone();
+        ClientPool pool;
+        try (VelocityClient discoveryClient = VelocityClient.builder()
+                .servers(options.servers())
+                .threadFactory(factories.values().stream().findAny().orElse(DEFAULT_THREAD_FACTORY))
+                .connect()) {
+            requirePaymentsSchema(discoveryClient);
+            pool = new ClientPool(workload, options, discoveryClient);
+        }
+        try {
+            pool.connectClients();
+        } catch (RuntimeException exception) {
+            pool.close();
+            throw exception;
+        }
+        return pool;
+    }
+
+    /** Fails at once on a cluster with another schema, instead of failing every request of the run. */
+    private static void requirePaymentsSchema(VelocityClient client) {
+        ReadOptions options = ReadOptions.DEFAULTS.withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS);
+        for (String keyName : List.of(PaymentsSchema.CARD, PaymentsSchema.MERCHANT)) {
+            try {
+                var aggregates = client.read(PaymentsSchema.STREAM, keyName, "0", options)
+                        .aggregates();
+                List.of(PaymentsSchema.COUNT, PaymentsSchema.SPEND).forEach(aggregates::getValue);
+            } catch (VelocityException exception) {
+                if (!exception.isRetryable()) {
+                    throw exception;
+                }
+            }
+        }
+    }
+
+    private void connectClients() {
+        int clientCount = Math.ceilDiv(workload.connectionCount(), connectionsPerClient * zones.size()) * zones.size();
+        for (int index = 0; index < clientCount; index++) {
+            clients.add(VelocityClient.builder()
+                    .servers(options.servers())
+                    .zone(zones.get(index % zones.size()))
+                    .threadFactory(getThreadFactory(index % zones.size()))
+                    .timeout(workload.timeout())
+                    .maxInFlight(Math.clamp(workload.maxInFlight() / clientCount, 1, MAX_IN_FLIGHT_PER_CLIENT))
+                    .connect());
+        }
+    }
+
+    List<String> getZones() {
+        return zones;
+    }
+
+    ThreadFactory getThreadFactory(int zoneIndex) {
+        return options.threadFactoryByZone().getOrDefault(zones.get(zoneIndex), DEFAULT_THREAD_FACTORY);
+    }
+
+    /** Takes {@code index} modulo the number of clients. */
+    VelocityClient getClient(int index) {
+        return clients.get(index % clients.size());
+    }
+
+    int getClientCount() {
+        return clients.size();
+    }
+
+    int getConnectionCount() {
+        return clients.size() * connectionsPerClient;
+    }
+
+    int getPartitionCount() {
+        return partitionCount;
+    }
+
+    @Override
+    public void close() {
+        clients.forEach(VelocityClient::close);
+    }
+}

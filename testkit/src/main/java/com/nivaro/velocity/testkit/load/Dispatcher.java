@@ -1,0 +1,40 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.ReadResult;
+import com.nivaro.velocity.protocol.ErrorCode;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Sends requests and measures each from its intended send time. Thread-safe. */
+record Dispatcher(RunClock clock, ClientPool clients, List<ZoneMetrics> metricsByZone, GapTracker gaps) {
+    /** Sends through the client that {@link ClientPool#getClient} returns for {@code clientIndex}. */
+    <R> void sendRequest(Request<R> request, Series series, int clientIndex, long intendedNanos, long sentNanos) {
+        ZoneMetrics metrics = metricsByZone.get(clientIndex % metricsByZone.size());
+        metrics.recordSend(series, intendedNanos, sentNanos);
+        // Unlike whenComplete, handle does not wrap each failure in an exception with a stack trace.
+        request.sendAttempt(clients.getClient(clientIndex)).handle((answer, failure) -> {
+            long receivedNanos = clock.getNanos();
+            ErrorCode code = request.recordResult(answer, failure, sentNanos, receivedNanos);
+            if (code == null) {
+                recordDetails(answer, series, metrics, intendedNanos, receivedNanos);
+                metrics.recordAnswer(series, intendedNanos, receivedNanos);
+            } else {
+                metrics.recordError(series, code, intendedNanos, receivedNanos);
+            }
+            return null;
+        });
+    }
+
+    private void recordDetails(
+            @Nullable Object answer, Series series, ZoneMetrics metrics, long intendedNanos, long receivedNanos) {
+        if (answer instanceof AppendResult result) {
+            gaps.recordAcknowledgement(result.position().partition(), receivedNanos);
+        } else if (answer instanceof ReadResult result
+                && (series == Series.CARD_BOUNDED_STALE || series == Series.MERCHANT_BOUNDED_STALE)) {
+            metrics.getRecorder(series == Series.CARD_BOUNDED_STALE ? Series.CARD_STALENESS : Series.MERCHANT_STALENESS)
+                    .recordValue(intendedNanos, TimeUnit.MILLISECONDS.toNanos(result.stalenessMillis()));
+        }
+    }
+}

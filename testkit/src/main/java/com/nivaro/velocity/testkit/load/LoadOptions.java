@@ -1,0 +1,15 @@
+package com.nivaro.velocity.testkit.load;
+
+import java.io.PrintStream;
+import java.util.Map;
+import java.util.concurrent.ThreadFactory;
+
+/**
+ * Where a run sends its traffic from and to.
+ *
+ * @param servers {@code host:port,...}
+ * @param threadFactoryByZone creates the threads of each client zone; if empty, every zone of the cluster gets clients
+ *     on ordinary threads
+ * @param progress receives one line per second
+ */
+public record LoadOptions(String servers, Map<String, ThreadFactory> threadFactoryByZone, PrintStream progress) {}

@@ -1,0 +1,137 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.testkit.history.History;
+import com.nivaro.velocity.testkit.history.HistoryOptions;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
+
+/** One run of a workload against a cluster: traffic, then verification. Its methods are for one calling thread. */
+public final class LoadRun implements AutoCloseable {
+    /** Covers the allocation of the histograms and the start of the threads. */
+    private static final long START_DELAY_MILLIS = 300;
+
+    private final LoadOptions options;
+    private final RunContext context;
+    private final Dispatcher dispatcher;
+    private final ProgressMonitor monitor;
+    private final List<Thread> threads = new ArrayList<>();
+    private final List<Future<?>> tasks = new ArrayList<>();
+
+    private LoadRun(Workload workload, LoadOptions options, ClientPool clients) {
+        this.options = options;
+        long runNonce = new SecureRandom().nextLong();
+        List<ZoneMetrics> metricsByZone =
+                clients.getZones().stream().map(_ -> new ZoneMetrics(workload)).toList();
+        RunClock clock = RunClock.createStartingAfter(START_DELAY_MILLIS);
+        KeySpace keys = new KeySpace(workload, clock.originMillis(), runNonce);
+        HistoryOptions historyOptions = new HistoryOptions(
+                clients.getPartitionCount(),
+                workload.window().toMillis(),
+                clock.originMillis(),
+                workload.maxClockSkew().toMillis());
+        context = new RunContext(
+                workload, clock, new TransactionSource(workload), keys, new History(historyOptions, keys));
+        GapTracker gaps = new GapTracker(
+                clients.getPartitionCount(), workload.getMeasurementStartNanos(), workload.getEndNanos());
+        dispatcher = new Dispatcher(clock, clients, metricsByZone, gaps);
+        monitor = new ProgressMonitor(context, metricsByZone, options.progress());
+    }
+
+    /** Connects the clients and starts the ramp-up. */
+    public static LoadRun start(Workload workload, LoadOptions options) {
+        LoadRun run = new LoadRun(workload, options, ClientPool.connect(workload, options));
+        run.startThreads();
+        return run;
+    }
+
+    /** Runs {@code workload} to its end. */
+    public static LoadReport execute(Workload workload, LoadOptions options) throws InterruptedException {
+        try (LoadRun run = start(workload, options)) {
+            return run.awaitReport();
+        }
+    }
+
+    private void startThreads() {
+        Workload workload = context.workload();
+        int zoneCount = dispatcher.clients().getZones().size();
+        int senderCount = zoneCount * workload.sendersPerZone();
+        List<AcknowledgedCharges> chargesBySender = Stream.generate(
+                        () -> new AcknowledgedCharges(workload, senderCount))
+                .limit(senderCount)
+                .toList();
+        SplittableRandom random = new SplittableRandom(workload.seed());
+        for (int index = 0; index < senderCount; index++) {
+            Sender sender = new Sender(context, dispatcher, chargesBySender, index, random.split());
+            ThreadFactory zoneThreadFactory = dispatcher.clients().getThreadFactory(index % zoneCount);
+            startThread(zoneThreadFactory, "load-sender-" + index, new FutureTask<>(sender, true));
+        }
+        List<Future<?>> senders = List.copyOf(tasks);
+        startThread(Thread::new, "load-progress", new FutureTask<>(() -> {
+            monitor.monitorTraffic(() -> senders.stream().allMatch(Future::isDone));
+            return true;
+        }));
+    }
+
+    private void startThread(ThreadFactory threadFactory, String name, FutureTask<Boolean> task) {
+        Thread thread = threadFactory.newThread(task);
+        thread.setName(name);
+        thread.setDaemon(true);
+        thread.start();
+        threads.add(thread);
+        tasks.add(task);
+    }
+
+    /** Waits until the ramp-up and the warm-up are over. */
+    public void awaitMeasurementStart() throws InterruptedException {
+        context.clock().sleepUntil(context.workload().getMeasurementStartNanos());
+    }
+
+    /** Waits until the last request of the traffic has been answered or has failed. */
+    public void awaitTrafficEnd() throws InterruptedException {
+        try {
+            for (Future<?> task : tasks) {
+                task.get();
+            }
+        } catch (ExecutionException exception) {
+            throw new IllegalStateException("the load generator failed: " + exception.getCause(), exception);
+        }
+    }
+
+    /** Waits for the end of the traffic, and verifies it. The cluster must serve within {@code audit_timeout}. */
+    public LoadReport awaitReport() throws InterruptedException {
+        awaitTrafficEnd();
+        History history = context.history();
+        long unknownOutcomeCount = Stream.of(history.getEvents(), history.getRefunds())
+                .mapToLong(writes ->
+                        writes.streamRows().filter(writes::isUnresolved).count())
+                .sum();
+        options.progress()
+                .println("Resolving %d unknown outcomes and reading the final state".formatted(unknownOutcomeCount));
+        new FinalAudit(context, dispatcher.clients()).runAudit();
+        options.progress().println("Checking the history");
+        history.check();
+        return new ReportBuilder(context, dispatcher).buildReport(monitor.getTimeSeries(), unknownOutcomeCount);
+    }
+
+    /** Stops the traffic if it is still running, and frees the clients and the history. */
+    @Override
+    public void close() {
+        threads.forEach(Thread::interrupt);
+        try {
+            for (Thread thread : threads) {
+                thread.join();
+            }
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
+        }
+        dispatcher.clients().close();
+        context.history().close();
+    }
+}

@@ -1,0 +1,111 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.testkit.load.LoadReport.Second;
+import java.io.PrintStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.HdrHistogram.Histogram;
+
+/** Collects the histograms every second, prints a line of progress and builds the time series. */
+final class ProgressMonitor {
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+    private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** How long after its timeout the client may take to complete a request. */
+    private static final long COMPLETION_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+    private final RunContext context;
+    private final List<ZoneMetrics> zones;
+    private final PrintStream out;
+    private final Histogram authorizations = SeriesRecorder.createHistogram();
+    private final Histogram otherSeries = SeriesRecorder.createHistogram();
+    private final List<Second> seconds = new ArrayList<>();
+    private long previousErrorCount;
+
+    ProgressMonitor(RunContext context, List<ZoneMetrics> zones, PrintStream out) {
+        this.context = context;
+        this.zones = zones;
+        this.out = out;
+    }
+
+    /** Runs until sending has ended and no request is pending. Throws if the client never completes a request. */
+    void monitorTraffic(BooleanSupplier isSendingDone) throws InterruptedException {
+        Workload workload = context.workload();
+        long startNanos = workload.getMeasurementStartNanos();
+        long deadlineNanos = workload.getEndNanos() + 2 * workload.timeout().toNanos() + COMPLETION_MARGIN_NANOS;
+        int second = (int) Math.floorDiv(-startNanos, SECOND_NANOS);
+        while (!isSendingDone.getAsBoolean() || getPendingCount() > 0) {
+            long nowNanos = context.clock().getNanos();
+            if (nowNanos > deadlineNanos) {
+                throw new IllegalStateException(
+                        "%d requests were not completed after their timeout".formatted(getPendingCount()));
+            }
+            long secondEndNanos = startNanos + (second + 1) * SECOND_NANOS;
+            if (nowNanos >= secondEndNanos) {
+                printSecond(collectSecond(second++));
+            } else {
+                context.clock().sleepUntil(Math.min(secondEndNanos, nowNanos + POLL_NANOS));
+            }
+        }
+        collectSecond(second);
+    }
+
+    /** Returns the time series, whose late counts are final only after the traffic has ended. */
+    List<Second> getTimeSeries() {
+        return seconds.stream()
+                .map(entry -> new Second(
+                        entry.second(),
+                        entry.count(),
+                        zones.stream()
+                                .mapToLong(zone -> zone.getLateCount(entry.second()))
+                                .sum(),
+                        entry.errorCount(),
+                        entry.p50Ms(),
+                        entry.p999Ms(),
+                        entry.maxMs()))
+                .toList();
+    }
+
+    private long getPendingCount() {
+        return zones.stream().mapToLong(ZoneMetrics::getPendingCount).sum();
+    }
+
+    private Second collectSecond(int second) {
+        authorizations.reset();
+        otherSeries.reset();
+        for (ZoneMetrics zone : zones) {
+            for (Series series : Series.values()) {
+                zone.getRecorder(series).collectInterval(series.isAuthorization() ? authorizations : otherSeries);
+            }
+        }
+        long errorCount = zones.stream().mapToLong(ZoneMetrics::getErrorCount).sum();
+        LoadReport.Latency latency = ReportBuilder.summarizeHistogram(authorizations, 0);
+        Second entry = new Second(
+                second,
+                latency.count(),
+                /* lateCount= */ 0,
+                errorCount - previousErrorCount,
+                latency.p50Ms(),
+                latency.p999Ms(),
+                latency.maxMs());
+        previousErrorCount = errorCount;
+        seconds.add(entry);
+        return entry;
+    }
+
+    private void printSecond(Second entry) {
+        // One write, so that lines of other threads do not end up inside this one.
+        out.println(String.format(
+                Locale.ROOT,
+                "%7s %,10d/s  p50 %7.2f ms  p99.9 %7.2f ms  max %7.2f ms  errors %,d",
+                entry.second() < 0 ? "warm-up" : (entry.second() + 1) + " s",
+                entry.count(),
+                entry.p50Ms(),
+                entry.p999Ms(),
+                entry.maxMs(),
+                entry.errorCount()));
+    }
+}

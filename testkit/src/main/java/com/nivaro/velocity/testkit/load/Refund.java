@@ -1,0 +1,57 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.testkit.history.RefundTable;
+import java.util.concurrent.CompletableFuture;
+
+/** The refund in one row of the history. */
+final class Refund extends Request<DecisionResult> {
+    private final RefundTable refunds;
+    private final int row;
+
+    Refund(RunContext context, int row) {
+        super(context);
+        this.refunds = context.history().getRefunds();
+        this.row = row;
+    }
+
+    @Override
+    CompletableFuture<DecisionResult> sendAttempt(VelocityClient client) {
+        return sendDecision(client, refunds.getEventIndex(row), refunds.getAmount(row));
+    }
+
+    CompletableFuture<DecisionResult> sendWithOtherAmount(VelocityClient client) {
+        return sendDecision(client, refunds.getEventIndex(row), refunds.getAmount(row) + 1L);
+    }
+
+    CompletableFuture<DecisionResult> sendWithOtherCharge(VelocityClient client) {
+        return sendDecision(client, refunds.getEventIndex(row) + 1, refunds.getAmount(row));
+    }
+
+    private CompletableFuture<DecisionResult> sendDecision(VelocityClient client, long chargeIndex, long amount) {
+        KeySpace keys = context.keys();
+        String cardNumber = keys.getCardNumber(
+                context.transactions().createTransaction(chargeIndex).card());
+        DecisionRequest request = DecisionRequest.of(PaymentsSchema.REFUND, keys.getIdempotencyKey(row), cardNumber)
+                .withEventId(keys.getEventId(chargeIndex))
+                .with(PaymentsSchema.AMOUNT, amount);
+        return client.decideAsync(PaymentsSchema.STREAM, request);
+    }
+
+    @Override
+    void recordAnswer(DecisionResult result, long sentNanos, long receivedNanos) {
+        refunds.recordOutcome(row, PaymentsSchema.toRefundOutcome(result), result.replayed(), receivedNanos);
+    }
+
+    @Override
+    void recordFailure(boolean outcomeUnknown) {
+        refunds.recordFailure(row, outcomeUnknown);
+    }
+
+    @Override
+    String describeRequest() {
+        return refunds.describeWrite(row);
+    }
+}

@@ -1,0 +1,40 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.EventResult;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.testkit.history.StoredEvent;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** A default-mode read of one stored event. */
+final class StoredEventRead extends Request<EventResult> {
+    private final String cardNumber;
+    private final String eventId;
+    private final Consumer<@Nullable StoredEvent> recorder;
+
+    StoredEventRead(RunContext context, long eventIndex, Consumer<@Nullable StoredEvent> recorder) {
+        super(context);
+        this.cardNumber = context.keys()
+                .getCardNumber(
+                        context.transactions().createTransaction(eventIndex).card());
+        this.eventId = context.keys().getEventId(eventIndex);
+        this.recorder = recorder;
+    }
+
+    @Override
+    CompletableFuture<EventResult> sendAttempt(VelocityClient client) {
+        return client.readEventAsync(PaymentsSchema.STREAM, cardNumber, eventId, ReadOptions.DEFAULTS);
+    }
+
+    @Override
+    void recordAnswer(EventResult result, long sentNanos, long receivedNanos) {
+        recorder.accept(PaymentsSchema.toStoredEvent(result));
+    }
+
+    @Override
+    String describeRequest() {
+        return "read of event id=%s card=%s".formatted(eventId, cardNumber);
+    }
+}

@@ -1,0 +1,46 @@
+package com.nivaro.velocity.testkit.load;
+
+import java.util.SplittableRandom;
+
+/** Computes each transaction from the seed and its index, so that an old charge needs no storage. Thread-safe. */
+final class TransactionSource {
+    static final int HOT_CARD = 0;
+    static final int HOT_MERCHANT = 0;
+
+    private static final double MAX_BURST_SHARE = 0.25;
+    private static final int MAX_AMOUNT = 1_000_000_000;
+
+    private final Workload workload;
+    private final long baseSeed;
+    private final ZipfDistribution cards;
+    private final ZipfDistribution otherMerchants;
+    private final int burstCardCount;
+    private final double burstShare;
+    private final double burstsPerTransaction;
+
+    TransactionSource(Workload workload) {
+        this.workload = workload;
+        baseSeed = new SplittableRandom(workload.seed()).nextLong();
+        cards = new ZipfDistribution(workload.cardCount(), workload.cardSkew());
+        otherMerchants = new ZipfDistribution(workload.merchantCount() - 1, workload.merchantSkew());
+        int affordableCardCount = Math.max(1, (int) (workload.rate() * MAX_BURST_SHARE / workload.burstRate()));
+        burstCardCount = Math.min(workload.burstCardCount(), affordableCardCount);
+        burstShare = Math.min(MAX_BURST_SHARE, burstCardCount * workload.burstRate() / workload.rate());
+        burstsPerTransaction =
+                1000 / (workload.rate() * (double) workload.burstDuration().toMillis());
+    }
+
+    Transaction createTransaction(long index) {
+        SplittableRandom random = new SplittableRandom(baseSeed + index);
+        int card = random.nextDouble() < burstShare
+                ? workload.cardCount()
+                        + burstCardCount * (int) ((double) index * burstsPerTransaction)
+                        + random.nextInt(burstCardCount)
+                : cards.findRank(random.nextDouble());
+        int merchant = random.nextDouble() < workload.hotMerchantShare()
+                ? HOT_MERCHANT
+                : 1 + otherMerchants.findRank(random.nextDouble());
+        double amount = workload.amountMedian() * Math.exp(workload.amountSigma() * random.nextGaussian());
+        return new Transaction(index, card, merchant, Math.clamp((long) amount, 1, MAX_AMOUNT));
+    }
+}

@@ -1,0 +1,51 @@
+# Card traffic at peak. `velocity load --set name=value` overrides any parameter, and another workload file needs
+# only the parameters that differ from these. A share is a number from 0 to 1.
+
+seed: 1                        # fixes the traffic; event ids and verified keys are new in every run
+rate: 250000                   # authorizations per second, bursts included, with Poisson arrivals
+ramp_up: 2s                    # the rate rises from zero while the JIT compiles; not measured
+warmup: 3s                     # at the full rate; not measured. 5m fills the window first
+duration: 60s                  # measured
+
+connection_count: 64           # rounded up, so that every zone has the same number of clients
+senders_per_zone: 1            # threads
+timeout: 2s                    # of one request, with the client's own retries
+max_in_flight: 300000          # over all clients; further requests fail as overloaded
+
+card_count: 40000000
+card_skew: 0.7                 # Zipf exponent; 0 is uniform
+merchant_count: 2000000
+merchant_skew: 0.7
+hot_merchant_share: 0.05
+time_ordered_ids: false        # UUID version 7 instead of version 4
+amount_median: 2500            # log-normal, in minor units
+amount_sigma: 1.2
+max_event_age: 300ms           # event times are uniformly up to this old,
+late_event_share: 0.005        # and this share of them
+max_late_event_age: 5s         # up to this old
+retry_share: 0.001             # authorizations that are sent again, through any zone
+max_retry_delay: 20ms          # after the first attempt, answered or not; also for replayed refunds
+
+burst_card_count: 2            # at any time; bursts are reduced to at most a quarter of the rate
+burst_rate: 500                # per card and second
+burst_duration: 10s            # then another card takes over
+
+card_read_ratio: 0.2           # per authorization
+merchant_read_ratio: 0.05
+token_read_share: 0.34         # with the token of an event that was just acknowledged, and max_staleness
+stale_read_share: 0.33         # with max_staleness alone; the remaining reads use the default mode
+max_staleness: 500ms
+
+refund_ratio: 0.01             # per authorization
+partial_refund_share: 0.3
+racing_refund_share: 0.1       # every zone refunds the same charge at once, each with its own idempotency key
+replayed_refund_share: 0.05    # sent again with the same idempotency key
+old_refund_share: 0.5          # of any charge of the run, instead of one of the last 5 seconds
+
+latency_limit: 20ms            # of authorizations and reads
+refund_latency_limit: 50ms
+
+window: 5m                     # of count_5m and spend_5m in the cluster's schema
+verified_rate: 2000            # events per second on sampled cards, and as many on sampled merchants, besides hot keys
+max_clock_skew: 5s             # between as_of and the generator's clock
+audit_timeout: 120s            # how long the final verification retries one request
