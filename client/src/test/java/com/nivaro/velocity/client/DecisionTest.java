@@ -1,0 +1,150 @@
+package com.nivaro.velocity.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DecisionTest extends FakeClusterFixture {
+    private static final DecisionRequest REFUND =
+            DecisionRequest.of("refund", "r1", "4000").withEventId("e1").with("amount", 5);
+
+    @Test
+    void bindsThenDecidesWithTheSameBody() throws Exception {
+        CompletableFuture<DecisionResult> future = client.decideAsync(STREAM, REFUND);
+        FakeRequest bind = cluster.takeRequest(FrameType.BIND, 1);
+        assertThat(bind.partition()).isEqualTo(cluster.layout.findPartition("r1"));
+        bind.answer(writer -> writer.writeVarLong(1).writeVarLong(1));
+        FakeRequest decide = cluster.takeRequest(FrameType.DECIDE, 1);
+        assertThat(decide.partition()).isEqualTo(cluster.layout.findPartition("4000"));
+        assertThat(decide.body()).isEqualTo(bind.body());
+        decide.answer(writer -> writeOutcome(writer.writeBoolean(false), 0, 6));
+        assertThat(future.get())
+                .isEqualTo(new DecisionResult(
+                        true,
+                        "",
+                        new UUID(0, 0),
+                        false,
+                        Map.of("refunded", 5L),
+                        new Position(decide.partition(), 1, 6),
+                        6,
+                        "refund",
+                        "r1",
+                        "4000",
+                        null,
+                        Map.of("amount", 5L),
+                        FakeCluster.CLUSTER_ID));
+    }
+
+    @Test
+    void reportsUnknownBindingAsNoQuorumWithoutDeciding() throws Exception {
+        CompletableFuture<DecisionResult> future = client.decideAsync(STREAM, REFUND.withTimeout(SHORT_TIMEOUT));
+        cluster.takeRequest(FrameType.BIND, 1);
+        assertFailure(future, ErrorCode.NO_QUORUM);
+        assertThat(cluster.getWaitingRequestCount()).isZero();
+    }
+
+    @Test
+    void reportsUnansweredDecisionAsOutcomeUnknown() throws Exception {
+        CompletableFuture<DecisionResult> future = client.decideAsync(STREAM, REFUND);
+        cluster.takeRequest(FrameType.BIND, 1)
+                .answer(writer -> writer.writeVarLong(1).writeVarLong(1));
+        cluster.takeRequest(FrameType.DECIDE, 1);
+        client.close();
+        assertFailure(future, ErrorCode.OUTCOME_UNKNOWN);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, refund, true", "0, decline, false", "1, refund, false"})
+    void findsOutcomeOnlyForItsStreamAndDecision(int storedStreamId, String decision, boolean expectedFound) {
+        cluster.handler = request -> request.answerRead(writer -> {
+            if (request.type() == FrameType.READ_BINDING) {
+                writer.writeBoolean(true).writeVarLong(4);
+            } else {
+                writeOutcome(writer.writeBoolean(request.partition() == 4), storedStreamId, 6);
+            }
+        });
+        assertThat(client.findOutcome(STREAM, decision, "r1").isPresent()).isEqualTo(expectedFound);
+    }
+
+    @Test
+    void pagesThroughEveryOutcomeOnceInOrderPerPartition() {
+        cluster.handler = request -> answerFeed(request, 7);
+        List<DecisionResult> outcomes = new ArrayList<>();
+        OutcomePage page = client.readOutcomes(STREAM, null, 5, ReadOptions.DEFAULTS);
+        while (!page.outcomes().isEmpty()) {
+            assertThat(page.outcomes()).hasSizeLessThanOrEqualTo(5);
+            outcomes.addAll(page.outcomes());
+            page = client.readOutcomes(STREAM, page.cursor(), 5, ReadOptions.DEFAULTS);
+        }
+        assertThat(outcomes.stream()
+                        .collect(Collectors.groupingBy(
+                                outcome -> outcome.position().partition(),
+                                Collectors.mapping(DecisionResult::time, Collectors.toList()))))
+                .hasSize(FakeCluster.PARTITION_COUNT)
+                .allSatisfy((partition, times) -> assertThat(times).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L));
+        String cursor = page.cursor();
+        assertThatThrownBy(() -> Token.parse(cursor)).isInstanceOf(VelocityException.class);
+        assertFailure(
+                client.readOutcomesAsync(STREAM, outcomes.get(0).getToken().toString()),
+                ErrorCode.INVALID_TOKEN,
+                "cursor");
+    }
+
+    @Test
+    void neverReturnsEmptyPageWhileAPartitionIsUnavailable() {
+        cluster.handler = request -> {
+            if (request.partition() == 0) {
+                request.refuse(ErrorCode.INCOMPATIBLE);
+            } else {
+                answerFeed(request, 1);
+            }
+        };
+        OutcomePage page = client.readOutcomes(STREAM, null);
+        assertThat(page.outcomes()).hasSize(FakeCluster.PARTITION_COUNT - 1);
+        assertFailure(client.readOutcomesAsync(STREAM, page.cursor()), ErrorCode.INCOMPATIBLE);
+    }
+
+    private static void answerFeed(FakeRequest request, int totalCount) {
+        ByteReader query = new ByteReader(request.body());
+        // The staleness bound, the count of minimum positions and the stream are all 0.
+        assertThat(query.readBytes(3)).containsOnly(0);
+        List<Integer> times = IntStream.range(query.readVarInt(), totalCount)
+                .limit(query.readVarInt())
+                .boxed()
+                .toList();
+        request.answerRead(writer -> writer.writeList(times, (time, out) -> writeOutcome(out, 0, time)));
+    }
+
+    private static void writeOutcome(ByteWriter writer, int streamId, long offsetAndTime) {
+        int bodyPrefix = writer.writeVarLong(1)
+                .writeVarLong(offsetAndTime)
+                .writeVarLong(offsetAndTime)
+                .beginLengthPrefix();
+        PackedText.write(writer.writeVarLong(streamId).writeVarLong(0), "r1");
+        PackedText.write(writer, "4000");
+        writer.writeBoolean(false).writeVarLong(0).writeSignedVarLong(5).endLengthPrefix(bodyPrefix);
+        int valuesPrefix = writer.writeBoolean(true)
+                .writeString("")
+                .writeBytes(new byte[16])
+                .beginLengthPrefix();
+        writer.writeVarLong(8).writeSignedVarLong(5).endLengthPrefix(valuesPrefix);
+    }
+}

@@ -1,0 +1,79 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.AggregateValues;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Responses;
+import java.net.Socket;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
+
+/** A request that a {@link FakeNode} has received, and the ways to respond to it. */
+record FakeRequest(
+        Socket socket,
+        int nodeId,
+        int shardIndex,
+        FrameType type,
+        long id,
+        int partition,
+        long timeoutMillis,
+        byte[] body) {
+    static final long AS_OF = 1_000;
+
+    void answer(Consumer<ByteWriter> answerWriter) {
+        FakeNode.sendFrame(
+                socket,
+                FrameType.RESPONSE,
+                writer -> answerWriter.accept(writer.writeVarLong(id).writeByte(Responses.STATUS_OK)));
+    }
+
+    void refuse(ErrorCode code) {
+        refuse(code, NodeAddress.NO_NODE, 0);
+    }
+
+    void refuse(ErrorCode code, int ownerNodeId, long epoch) {
+        FakeNode.sendFrame(
+                socket,
+                FrameType.RESPONSE,
+                writer -> writer.writeVarLong(id)
+                        .writeByte(code.getWireCode())
+                        .writeString("scripted refusal")
+                        .writeVarLong(ownerNodeId)
+                        .writeVarLong(epoch));
+    }
+
+    /** Answers at epoch 1 with a count of 1 and a spend of 2^64. */
+    void answerAppend(long offset) {
+        answer(writer -> writeAggregates(
+                writer.writeVarLong(1).writeVarLong(offset).writeVarLong(AS_OF).writeBoolean(false)));
+    }
+
+    void answerRead(Consumer<ByteWriter> restWriter) {
+        answer(writer -> restWriter.accept(writer.writeVarLong(1)
+                .writeVarLong(5)
+                .writeVarLong(AS_OF)
+                .writeBoolean(true)
+                .writeVarLong(3)));
+    }
+
+    void answerAggregates() {
+        answerRead(writer -> writeAggregates(writer).writeVarLong(0));
+    }
+
+    Map<Integer, Long> getMinPositions() {
+        ByteReader reader = new ByteReader(body);
+        reader.readVarLong();
+        return reader.readList(entry -> Map.entry(entry.readVarInt(), entry.readVarLong())).stream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+    }
+
+    private static ByteWriter writeAggregates(ByteWriter writer) {
+        AggregateValues.writeInteger(writer.writeVarLong(2), 1, 0);
+        AggregateValues.writeInteger(writer, 0, 1);
+        return writer;
+    }
+}

@@ -1,0 +1,62 @@
+package com.nivaro.velocity.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterLayoutTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+
+    static List<NodeAddress> createNodes(int nodeCount) {
+        return IntStream.range(0, nodeCount)
+                .mapToObj(index -> new NodeAddress(index + 1, "zone" + index % 3, "localhost", 7400 + index))
+                .toList();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3, 18, 6", "6, 36, 3", "12, 48, 2"})
+    void givesEveryShardEqualSharesAndEveryPartitionThreeZones(int nodeCount, int partitionCount, int shardCount) {
+        ClusterLayout layout = new ClusterLayout(CLUSTER_ID, partitionCount, createNodes(nodeCount));
+        for (NodeAddress node : layout.getNodes()) {
+            for (int shardIndex = 0; shardIndex < shardCount; shardIndex++) {
+                List<Integer> partitions = layout.getPartitions(node.id(), shardIndex, shardCount);
+                assertThat(partitions).hasSize(3 * partitionCount / nodeCount / shardCount);
+                assertThat(partitions)
+                        .filteredOn(
+                                partition -> layout.getPreferredOwner(partition).equals(node))
+                        .hasSize(partitions.size() / 3);
+                assertThat(layout.getReplicas(partitions.get(0)))
+                        .extracting(NodeAddress::zone)
+                        .containsExactly("zone0", "zone1", "zone2");
+            }
+        }
+    }
+
+    @Test
+    void spreadsSequentialCardNumbersEvenly() {
+        ClusterLayout layout = new ClusterLayout(CLUSTER_ID, 18, createNodes(3));
+        int[] counts = new int[18];
+        for (long card = 0; card < 90_000; card++) {
+            counts[layout.findPartition(Long.toString(4_000_000_000_000_000L + card))]++;
+        }
+        assertThat(Arrays.stream(counts)).allMatch(count -> count > 4_700 && count < 5_300);
+    }
+
+    @Test
+    void rejectsUnevenZonesRepeatedIdsAndInvalidPartitionCount() {
+        assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 18, createNodes(4)))
+                .hasMessageContaining("3 zones");
+        assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 0, createNodes(3)))
+                .hasMessageContaining("partition_count=0");
+        NodeAddress node = createNodes(1).get(0);
+        assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 18, List.of(node, node, node)))
+                .hasMessageContaining("unique");
+    }
+}

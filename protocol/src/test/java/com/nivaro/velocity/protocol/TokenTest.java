@@ -1,0 +1,95 @@
+package com.nivaro.velocity.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import net.jqwik.api.Arbitraries;
+import net.jqwik.api.Arbitrary;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.Provide;
+import org.junit.jupiter.api.Test;
+
+class TokenTest {
+    private static final UUID CLUSTER_ID = new UUID(1, 2);
+    private static final Token TOKEN = Token.of(CLUSTER_ID, Map.of(1, 10L, 4, 300L));
+
+    @Provide
+    Arbitrary<Map<Integer, Long>> offsets() {
+        return Arbitraries.maps(
+                        Arbitraries.integers().between(0, 40),
+                        Arbitraries.longs().greaterOrEqual(0))
+                .ofMaxSize(20);
+    }
+
+    @Property(seed = "1", tries = 300)
+    void parsesItsOwnUrlSafeText(@ForAll("offsets") Map<Integer, Long> offsets) {
+        Token token = Token.of(CLUSTER_ID, offsets);
+        assertThat(token.toString()).matches("[A-Za-z0-9_-]+");
+        assertThat(Token.parse(token.toString())).isEqualTo(token).hasSameHashCodeAs(token);
+        assertThat(token.getOffsets()).isEqualTo(offsets);
+    }
+
+    @Property(seed = "2", tries = 300)
+    void mergesToTheHigherOffsetOfEachPartition(
+            @ForAll("offsets") Map<Integer, Long> left, @ForAll("offsets") Map<Integer, Long> right) {
+        Token merged = Token.of(CLUSTER_ID, left).merge(Token.of(CLUSTER_ID, right));
+        for (int partition = 0; partition <= 41; partition++) {
+            assertThat(merged.getOffset(partition))
+                    .isEqualTo(Math.max(left.getOrDefault(partition, 0L), right.getOrDefault(partition, 0L)));
+        }
+    }
+
+    @Test
+    void keepsItsReleasedTextFormat() {
+        assertThat(TOKEN).hasToString("AQEAAAAAAAAAAgAAAAAAAAACAQoErAKf7UZE");
+    }
+
+    @Test
+    void rejectsEveryChangedCharacterAndEveryTruncation() {
+        String text = TOKEN.toString();
+        for (int index = 0; index < text.length(); index++) {
+            String prefix = text.substring(0, index);
+            assertInvalid(() -> Token.parse(prefix));
+            for (char character = ' '; character <= 'z'; character++) {
+                String changed = prefix + character + text.substring(index + 1);
+                if (!changed.equals(text)) {
+                    assertInvalid(() -> Token.parse(changed));
+                }
+            }
+        }
+    }
+
+    @Test
+    void rejectsCursorWithTheSameContent() {
+        ByteWriter writer = OpaqueText.OUTCOME_CURSOR.beginEncoding();
+        TOKEN.write(writer);
+        String cursor = OpaqueText.OUTCOME_CURSOR.endEncoding(writer);
+        assertInvalid(() -> Token.parse(cursor));
+    }
+
+    @Test
+    void rejectsRepeatedPartition() {
+        ByteWriter writer =
+                OpaqueText.TOKEN.beginEncoding().writeLong(1).writeLong(2).writeBytes(new byte[] {2, 3, 1, 3, 9});
+        String text = OpaqueText.TOKEN.endEncoding(writer);
+        assertInvalid(() -> Token.parse(text));
+    }
+
+    @Test
+    void rejectsAnotherClusterAndUnknownPartition() {
+        List<NodeAddress> nodes = ClusterLayoutTest.createNodes(3);
+        TOKEN.requireCluster(new ClusterLayout(CLUSTER_ID, 5, nodes));
+        assertInvalid(() -> TOKEN.requireCluster(new ClusterLayout(CLUSTER_ID, 4, nodes)));
+        assertInvalid(() -> TOKEN.requireCluster(new ClusterLayout(new UUID(1, 3), 5, nodes)));
+        assertInvalid(() -> TOKEN.merge(Token.of(new UUID(1, 3), Map.of())));
+    }
+
+    private static void assertInvalid(Runnable action) {
+        assertThat(catchThrowableOfType(VelocityException.class, action::run).getCode())
+                .isEqualTo(ErrorCode.INVALID_TOKEN);
+    }
+}
