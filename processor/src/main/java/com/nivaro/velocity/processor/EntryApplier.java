@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Applies log entries and window chunks in groups of steps, so that their cache misses overlap. The first pass over a
- * group decodes the keys and prefetches their table slots, the second prefetches their window entries, and the third
- * applies the steps in order. A step is a command or a single window input.
+ * group decodes the keys and announces them for prefetching, and the second applies the steps in order. A step is a
+ * command or a single window input.
  */
 final class EntryApplier {
     private static final int GROUP_SIZE = 32;
@@ -68,7 +68,6 @@ final class EntryApplier {
             while (stepCount < GROUP_SIZE && inputs.hasRemaining()) {
                 decodeInput(inputs, steps[stepCount++]);
             }
-            prefetchEntries();
             for (int index = 0; index < stepCount; index++) {
                 events.addInput(inputs.getArray(), steps[index].end, steps[index].key);
             }
@@ -92,17 +91,7 @@ final class EntryApplier {
         inputs.skipBytes(step.end - inputs.getOffset());
     }
 
-    private void prefetchEntries() {
-        for (int index = 0; index < stepCount; index++) {
-            Step step = steps[index];
-            if (step.type == null || step.type == CommandType.APPEND) {
-                windows.getWindows(step.key.windowsIndex).prefetchEntries(step.key.hash);
-            }
-        }
-    }
-
     private void applySteps(byte[] payload, @Nullable AnswerSink sink) {
-        prefetchEntries();
         for (int index = 0; index < stepCount; index++) {
             Step step = steps[index];
             CommandType type = step.type;

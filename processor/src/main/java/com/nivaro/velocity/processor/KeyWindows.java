@@ -93,12 +93,6 @@ final class KeyWindows implements AutoCloseable {
         }
     }
 
-    void prefetchEntries(long hash) {
-        if (store != null) {
-            store.prefetchEntries(hash);
-        }
-    }
-
     /** Loads the values for {@link #addLoadedValues} and {@link #writeInput} from an event. */
     void loadValues(FieldValues event) {
         for (int index = 0; index < summedFieldIds.length; index++) {

@@ -16,18 +16,17 @@ import org.jspecify.annotations.Nullable;
 public final class NativeMemory {
     public static final int HUGE_PAGE_BYTES = 2 << 20;
 
-    private static final int CACHE_LINE_BYTES = 64;
     private static final int BASE_PAGE_BYTES = 4096;
 
-    /** Freed huge pages beyond this count go back to the C library. */
-    private static final int MAX_RESERVE_PAGES = 512;
+    /** The freed huge pages that {@link #refillReserve} leaves above its target. */
+    private static final long MAX_SURPLUS_BYTES = 512L << 20;
 
     private static final AtomicLong ALLOCATED_BYTES = new AtomicLong();
     private static final ArrayDeque<MemorySegment> RESERVE = new ArrayDeque<>();
 
     private NativeMemory() {}
 
-    /** Returns a block of {@code byteCount} bytes, aligned to a cache line, with undefined content. */
+    /** Returns a block of {@code byteCount} bytes, with undefined content, aligned to a cache line, or to a huge page if it is at least that large. */
     public static MemorySegment allocate(long byteCount) {
         if (byteCount <= 0) {
             throw new IllegalStateException("byteCount=%d is not positive".formatted(byteCount));
@@ -51,7 +50,7 @@ public final class NativeMemory {
         if (block.byteSize() == HUGE_PAGE_BYTES) {
             returnToReserve(block);
         } else {
-            SystemAllocator.freeBlock(block.address());
+            SystemAllocator.freeBlock(block.address(), block.byteSize());
         }
     }
 
@@ -60,7 +59,7 @@ public final class NativeMemory {
         return ALLOCATED_BYTES.get();
     }
 
-    /** Returns the size of the free huge pages that this process holds; at most 1 GiB. */
+    /** Returns the size of the free huge pages that this process holds. */
     public static long getReserveBytes() {
         synchronized (RESERVE) {
             return (long) RESERVE.size() * HUGE_PAGE_BYTES;
@@ -68,12 +67,17 @@ public final class NativeMemory {
     }
 
     /**
-     * Maps huge pages until the reserve holds {@code targetBytes} or its maximum. The calling thread takes the page
-     * faults, which can last milliseconds each, so a background thread should call this periodically.
+     * Maps huge pages until the reserve holds {@code targetBytes}, and unmaps a large surplus. The calling thread takes
+     * the page faults, which can last 10 ms each, so a background thread should call this periodically.
      */
     public static void refillReserve(long targetBytes) {
-        long limitBytes = Math.min(targetBytes, (long) MAX_RESERVE_PAGES * HUGE_PAGE_BYTES);
-        while (getReserveBytes() < limitBytes) {
+        while (getReserveBytes() > targetBytes + MAX_SURPLUS_BYTES) {
+            MemorySegment page = pollReserve();
+            if (page != null) {
+                SystemAllocator.freeBlock(page.address(), HUGE_PAGE_BYTES);
+            }
+        }
+        while (getReserveBytes() < targetBytes) {
             MemorySegment page = allocateFromSystem(HUGE_PAGE_BYTES);
             // The kernel may have fallen back to base pages.
             for (int offset = 0; offset < HUGE_PAGE_BYTES; offset += BASE_PAGE_BYTES) {
@@ -91,21 +95,11 @@ public final class NativeMemory {
 
     private static void returnToReserve(MemorySegment page) {
         synchronized (RESERVE) {
-            if (RESERVE.size() < MAX_RESERVE_PAGES) {
-                RESERVE.addLast(page);
-                return;
-            }
+            RESERVE.addLast(page);
         }
-        SystemAllocator.freeBlock(page.address());
     }
 
     private static MemorySegment allocateFromSystem(long byteCount) {
-        long alignment = byteCount >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : CACHE_LINE_BYTES;
-        long alignedByteCount = Math.ceilDiv(byteCount, alignment) * alignment;
-        long address = SystemAllocator.allocateAligned(alignment, alignedByteCount);
-        if (alignment == HUGE_PAGE_BYTES) {
-            SystemAllocator.adviseHugePages(address, alignedByteCount);
-        }
-        return MemorySegment.ofAddress(address).reinterpret(byteCount);
+        return MemorySegment.ofAddress(SystemAllocator.allocateBlock(byteCount)).reinterpret(byteCount);
     }
 }

@@ -7,25 +7,37 @@ import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.invoke.MethodHandle;
 
-/** The C library's allocator. Unlike closing a shared arena, freeing a block here does not stop other threads. */
+/** Memory from the C library. Unlike closing a shared arena, freeing a block here does not stop other threads. */
 final class SystemAllocator {
     private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
     private static final int MADV_HUGEPAGE = 14;
+    private static final int PROT_READ_WRITE = 0x3;
+    private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
+    private static final long MAP_FAILED = -1;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final long HUGE_PAGE_BYTES = NativeMemory.HUGE_PAGE_BYTES;
+
     private static final MethodHandle ALIGNED_ALLOC =
             linkFunction("aligned_alloc", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle FREE = linkFunction("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+    private static final MethodHandle MMAP = linkFunction(
+            "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
+    private static final MethodHandle MUNMAP = linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
     private static final MethodHandle MADVISE =
-            linkFunction("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+            linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private SystemAllocator() {}
 
-    /** Returns the address of a new block. {@code byteCount} must be a multiple of {@code alignment}. */
-    static long allocateAligned(long alignment, long byteCount) {
+    /** Returns the address of a new block, aligned to a huge page if it is at least that large. */
+    static long allocateBlock(long byteCount) {
+        long alignment = byteCount >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : CACHE_LINE_BYTES;
         long address;
         try {
-            address = (long) ALIGNED_ALLOC.invokeExact(alignment, byteCount);
+            address = isMapped(byteCount)
+                    ? mapHugePages(roundUp(byteCount, alignment))
+                    : (long) ALIGNED_ALLOC.invokeExact(alignment, roundUp(byteCount, alignment));
         } catch (Throwable cause) {
-            throw new IllegalStateException("aligned_alloc failed for byteCount=" + byteCount, cause);
+            throw new IllegalStateException("allocation failed for byteCount=" + byteCount, cause);
         }
         if (address == 0) {
             throw new OutOfMemoryError("the operating system refused an off-heap block of byteCount=" + byteCount);
@@ -33,23 +45,44 @@ final class SystemAllocator {
         return address;
     }
 
-    /** Asks for transparent huge pages. A kernel that refuses them only makes access slower. */
-    static void adviseHugePages(long address, long byteCount) {
+    static void freeBlock(long address, long byteCount) {
         try {
-            if (IS_LINUX) {
-                var _ = (int) MADVISE.invokeExact(address, byteCount, MADV_HUGEPAGE);
+            if (isMapped(byteCount)) {
+                MUNMAP.invokeExact(address, roundUp(byteCount, HUGE_PAGE_BYTES));
+            } else {
+                FREE.invokeExact(address);
             }
         } catch (Throwable cause) {
-            throw new IllegalStateException("madvise failed for byteCount=" + byteCount, cause);
+            throw new IllegalStateException("freeing failed for byteCount=" + byteCount, cause);
         }
     }
 
-    static void freeBlock(long address) {
-        try {
-            FREE.invokeExact(address);
-        } catch (Throwable cause) {
-            throw new IllegalStateException("free failed for address=" + address, cause);
+    private static boolean isMapped(long byteCount) {
+        return IS_LINUX && byteCount >= HUGE_PAGE_BYTES;
+    }
+
+    /**
+     * Returns 0 on failure. Linux maps downwards, so keeping the highest aligned range makes successive blocks adjacent,
+     * and the kernel counts them as one mapping against {@code vm.max_map_count}. If it refuses huge pages, access is
+     * only slower.
+     */
+    private static long mapHugePages(long byteCount) throws Throwable {
+        long start = (long)
+                MMAP.invokeExact(0L, byteCount + HUGE_PAGE_BYTES, PROT_READ_WRITE, MAP_PRIVATE_ANONYMOUS, -1, 0L);
+        if (start == MAP_FAILED) {
+            return 0;
         }
+        long address = roundUp(start + 1, HUGE_PAGE_BYTES);
+        MUNMAP.invokeExact(start, address - start);
+        if (address < start + HUGE_PAGE_BYTES) {
+            MUNMAP.invokeExact(address + byteCount, start + HUGE_PAGE_BYTES - address);
+        }
+        MADVISE.invokeExact(address, byteCount, MADV_HUGEPAGE);
+        return address;
+    }
+
+    private static long roundUp(long value, long alignment) {
+        return (value + alignment - 1) & -alignment;
     }
 
     private static MethodHandle linkFunction(String name, FunctionDescriptor descriptor) {

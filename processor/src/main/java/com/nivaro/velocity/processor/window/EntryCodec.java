@@ -33,7 +33,6 @@ final class EntryCodec {
     private final int scaleShift;
     private final int columnShift;
     private final int timeShift;
-    private final long[] blockSums;
 
     EntryCodec(WindowSpec window) {
         columnCount = window.columnCount();
@@ -46,7 +45,6 @@ final class EntryCodec {
         columnShift = scaleShift + SCALE_BITS;
         timeShift = columnShift + columnBits;
         columnMask = (1 << columnBits) - 1;
-        blockSums = new long[1 << columnBits];
     }
 
     int getColumnCount() {
@@ -98,25 +96,50 @@ final class EntryCodec {
 
     /** Adds the entries of a block whose time exceeds {@code cutoff} to the 128-bit totals from {@code totalsIndex}. */
     void sumEntries(long address, int entryCount, long newestTime, long cutoff, long[] totals, int totalsIndex) {
-        long[] sums = blockSums;
-        for (int index = 0; index < entryCount; index++) {
-            long entry = RawMemory.getLong(address + (long) index * Long.BYTES);
-            // Branch-free: an expired entry becomes 0, which adds nothing.
-            entry &= (cutoff - decodeTime(entry, newestTime)) >> 63;
-            int column = (int) (entry >>> columnShift) & columnMask;
-            int scale = (int) (entry >>> scaleShift) & (SCALE_COUNT - 1);
-            long digit = getDigit(entry);
-            sums[column ^ 1] += (byte) entry;
-            if (scale == 0) {
-                sums[column] += digit;
-            } else {
-                int shift = scale * (digitBits - 1);
-                Int128.addTo(totals, totalsIndex + 2 * column, digit << shift, digit >> (Long.SIZE - shift));
+        // An entry is live if its distance below the newest time's greatest entry is less than 2 * liveRange.
+        // Both sides are halved, because the unsigned range may be 2^64.
+        long greatestEntry = newestTime << timeShift | ((1L << timeShift) - 1);
+        long liveRange = Math.clamp(newestTime - cutoff, 0, getSpanMillis()) << (timeShift - 1);
+        long scaleMask = (long) (SCALE_COUNT - 1) << scaleShift;
+        long selectorMask = (long) (columnMask - 1) << columnShift | scaleMask;
+        long allBits = 0;
+        for (int column = 0; column < columnCount; column += 2) {
+            long selector = (long) column << columnShift;
+            long pairSum = 0;
+            long oddSum = 0;
+            // Branch-free and in registers. An entry that is expired, scaled or of another pair of columns becomes 0.
+            for (int index = 0; index < entryCount; index++) {
+                long entry = RawMemory.getLong(address + (long) index * Long.BYTES);
+                allBits |= entry;
+                entry &= ((((greatestEntry - entry) >>> 1) - liveRange) & (((entry & selectorMask) ^ selector) - 1))
+                        >> 63;
+                long digit = getDigit(entry);
+                long small = (byte) entry;
+                long oddMask = entry << (63 - columnShift) >> 63;
+                pairSum += digit + small;
+                oddSum += small ^ ((digit ^ small) & oddMask);
+            }
+            Int128.addTo(totals, totalsIndex + 2 * column, pairSum - oddSum, (pairSum - oddSum) >> 63);
+            if (column + 1 < columnCount) {
+                Int128.addTo(totals, totalsIndex + 2 * column + 2, oddSum, oddSum >> 63);
             }
         }
-        for (int column = 0; column < columnCount; column++) {
-            Int128.addTo(totals, totalsIndex + 2 * column, sums[column], sums[column] >> 63);
-            sums[column] = 0;
+        if ((allBits & scaleMask) != 0) {
+            sumScaledEntries(address, entryCount, newestTime, cutoff, totals, totalsIndex);
+        }
+    }
+
+    /** The small value of a scaled entry is always 0. */
+    private void sumScaledEntries(
+            long address, int entryCount, long newestTime, long cutoff, long[] totals, int totalsIndex) {
+        for (int index = 0; index < entryCount; index++) {
+            long entry = RawMemory.getLong(address + (long) index * Long.BYTES);
+            int shift = ((int) (entry >>> scaleShift) & (SCALE_COUNT - 1)) * (digitBits - 1);
+            if (shift != 0 && decodeTime(entry, newestTime) > cutoff) {
+                int column = (int) (entry >>> columnShift) & columnMask;
+                long digit = getDigit(entry);
+                Int128.addTo(totals, totalsIndex + 2 * column, digit << shift, digit >> (Long.SIZE - shift));
+            }
         }
     }
 

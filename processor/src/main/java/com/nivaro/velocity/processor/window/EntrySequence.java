@@ -26,18 +26,20 @@ final class EntrySequence {
     private static final int CAPACITY_WITH_TREE = MAX_CAPACITY - EntryTree.REFERENCE_BYTES / Long.BYTES;
 
     private final EntryCodec codec;
-    private final SlabAllocator allocator;
+    private final BlockCache blocks;
     private final EntryBatch batch;
     private final EntryTree tree;
+    private final TreePrefetcher treePrefetcher;
     private final long[] eventEntries;
     private final long periodMillis;
 
-    EntrySequence(EntryCodec codec, SlabAllocator allocator) {
+    EntrySequence(EntryCodec codec, BlockCache blocks) {
         this.codec = codec;
-        this.allocator = allocator;
+        this.blocks = blocks;
         eventEntries = new long[codec.getMaxEntriesPerEvent()];
         batch = new EntryBatch(codec, MAX_CAPACITY + eventEntries.length);
-        tree = new EntryTree(codec, allocator, batch);
+        tree = new EntryTree(codec, blocks, batch);
+        treePrefetcher = new TreePrefetcher(tree);
         periodMillis = codec.getSpanMillis() / 2;
     }
 
@@ -45,27 +47,31 @@ final class EntrySequence {
         putLong(sequence, encodeDescriptor(time, INLINE_CAPACITY, 0));
     }
 
-    static boolean isExpired(long sequence, long cutoff) {
-        return getNewestTime(getLong(sequence)) <= cutoff;
+    static long getNewestEventTime(long sequence) {
+        return getNewestTime(getLong(sequence));
     }
 
     /** Queues the cache lines that the next {@link #addEvent}, and optionally {@link #sumEntries}, will access. */
-    static void prefetchEntries(long sequence, boolean includesSum, Prefetcher prefetcher) {
+    void prefetchEntries(long sequence, boolean includesSum, Prefetcher prefetcher) {
         long descriptor = getLong(sequence);
         int capacity = getKind(descriptor);
         int entryCount = getItemCount(descriptor);
         if (capacity == INLINE_CAPACITY) {
             return;
         }
-        long block = getBlock(sequence);
-        int usedBytes = (int) (getBuffer(sequence, capacity) - block) + entryCount * Long.BYTES;
-        if (entryCount == capacity) {
-            prefetcher.queueRange(block, usedBytes);
-        } else if (includesSum) {
-            prefetcher.queueRange(block, usedBytes + Long.BYTES);
-        } else {
-            prefetcher.queueAddress(block + usedBytes);
+        long end = getBuffer(sequence, capacity) + (long) Math.min(entryCount + 1, capacity) * Long.BYTES;
+        boolean readsAll = includesSum || entryCount == capacity;
+        long start = readsAll ? getBlock(sequence) : end - Long.BYTES;
+        prefetcher.queueRange(start, (int) (end - start));
+        if (readsAll && capacity == CAPACITY_WITH_TREE) {
+            treePrefetcher.queueRoot(start, entryCount == capacity);
         }
+    }
+
+    /** Loads all that {@link #prefetchEntries} has queued. */
+    void completePrefetch(long cutoff, Prefetcher prefetcher) {
+        prefetcher.drainQueue();
+        treePrefetcher.loadPaths(cutoff, prefetcher);
     }
 
     /** Adds an event whose {@code time} exceeds {@code cutoff}. */
@@ -112,7 +118,8 @@ final class EntrySequence {
             tree.detachTree(getBlock(sequence));
         }
         if (capacity != INLINE_CAPACITY) {
-            allocator.freeBlock(getLong(sequence + CONTENT_OFFSET));
+            int longCount = capacity == CAPACITY_WITH_TREE ? MAX_CAPACITY : capacity;
+            blocks.freeBlock(getLong(sequence + CONTENT_OFFSET), longCount * Long.BYTES);
         }
     }
 
@@ -150,7 +157,7 @@ final class EntrySequence {
     private void replaceBlock(long sequence, int capacity) {
         freeEntries(sequence);
         if (capacity != INLINE_CAPACITY) {
-            putLong(sequence + CONTENT_OFFSET, allocator.allocateBlock(capacity * Long.BYTES));
+            putLong(sequence + CONTENT_OFFSET, blocks.allocateBlock(capacity * Long.BYTES));
         }
     }
 

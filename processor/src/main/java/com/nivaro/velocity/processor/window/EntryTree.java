@@ -24,7 +24,7 @@ final class EntryTree {
     static final int REFERENCE_BYTES = 2 * Long.BYTES;
 
     private static final int MAX_LEAF_ENTRIES = 64;
-    private static final int MAX_CHILD_COUNT = 32;
+    private static final int MAX_CHILD_COUNT = 16;
     private static final int HANDLE_OFFSET = Long.BYTES;
 
     /** The index of the first sum in a record. */
@@ -34,7 +34,7 @@ final class EntryTree {
     private static final int NEXT_DETACHED_OFFSET = REFERENCE_BYTES;
 
     private final EntryCodec codec;
-    private final SlabAllocator allocator;
+    private final BlockCache blocks;
     private final EntryBatch batch;
     private final EntryBatch leafEntries;
     private final int recordLongs;
@@ -47,9 +47,9 @@ final class EntryTree {
     private long detachedDescriptor;
     private long detachedHandle;
 
-    EntryTree(EntryCodec codec, SlabAllocator allocator, EntryBatch batch) {
+    EntryTree(EntryCodec codec, BlockCache blocks, EntryBatch batch) {
         this.codec = codec;
-        this.allocator = allocator;
+        this.blocks = blocks;
         this.batch = batch;
         leafEntries = new EntryBatch(codec, MAX_LEAF_ENTRIES + batch.getCapacity());
         recordLongs = SUMS_INDEX + 2 * codec.getColumnCount();
@@ -65,27 +65,47 @@ final class EntryTree {
         putLong(root + HANDLE_OFFSET, 0);
     }
 
+    static boolean isLeaf(long reference) {
+        return getKind(getLong(reference)) == 0;
+    }
+
+    static long getNode(long reference) {
+        return getAddress(getLong(reference + HANDLE_OFFSET));
+    }
+
+    int getNodeBytes(long descriptor) {
+        return getItemCount(descriptor) * Long.BYTES * (getKind(descriptor) == 0 ? 1 : recordLongs);
+    }
+
+    /** The inner node must have an entry after {@code cutoff}. */
+    long findOldestLiveChild(long reference, long cutoff) {
+        long child = getNode(reference);
+        while (getNewestTime(getLong(child)) <= cutoff) {
+            child += recordBytes;
+        }
+        return child;
+    }
+
+    long getLastChild(long reference) {
+        return getNode(reference) + (getItemCount(getLong(reference)) - 1) * recordBytes;
+    }
+
     /** Adds the entries whose time exceeds {@code cutoff} to the totals. */
     void sumEntries(long root, long cutoff, long[] totals, int totalsIndex) {
         if (!hasEntriesAfter(root, cutoff)) {
             return;
         }
-        long descriptor = getLong(root);
-        long address = getAddress(getLong(root + HANDLE_OFFSET));
-        while (getKind(descriptor) > 0) {
-            long end = address + getItemCount(descriptor) * recordBytes;
-            long record = address;
-            while (getNewestTime(getLong(record)) <= cutoff) {
-                record += recordBytes;
-            }
-            for (int index = SUMS_INDEX; index < recordLongs && record + recordBytes < end; index += 2) {
-                long sum = record + recordBytes + (long) index * Long.BYTES;
+        long reference = root;
+        while (!isLeaf(reference)) {
+            long child = findOldestLiveChild(reference, cutoff);
+            for (int index = SUMS_INDEX; index < recordLongs && child != getLastChild(reference); index += 2) {
+                long sum = child + recordBytes + (long) index * Long.BYTES;
                 Int128.addTo(totals, totalsIndex + index - SUMS_INDEX, getLong(sum), getLong(sum + Long.BYTES));
             }
-            descriptor = getLong(record);
-            address = getAddress(getLong(record + HANDLE_OFFSET));
+            reference = child;
         }
-        codec.sumEntries(address, getItemCount(descriptor), getNewestTime(descriptor), cutoff, totals, totalsIndex);
+        long leaf = getLong(reference);
+        codec.sumEntries(getNode(reference), getItemCount(leaf), getNewestTime(leaf), cutoff, totals, totalsIndex);
     }
 
     /** Inserts the batch, which is not empty and has no expired entry, and removes the leaves that have expired. */
@@ -103,10 +123,12 @@ final class EntryTree {
         long descriptor = stack[0];
         long handle = stack[1];
         while (getKind(descriptor) > 0 && getItemCount(descriptor) == 1) {
-            long parentHandle = handle;
-            descriptor = getLong(getAddress(parentHandle));
-            handle = getLong(getAddress(parentHandle) + HANDLE_OFFSET);
-            allocator.freeBlock(parentHandle);
+            long record = getAddress(handle);
+            long childDescriptor = getLong(record);
+            long childHandle = getLong(record + HANDLE_OFFSET);
+            freeNode(descriptor, handle);
+            descriptor = childDescriptor;
+            handle = childHandle;
         }
         putLong(root, descriptor);
         putLong(root + HANDLE_OFFSET, handle);
@@ -124,7 +146,7 @@ final class EntryTree {
             detachedDescriptor = descriptor;
             detachedHandle = handle;
         } else if (handle != 0) {
-            allocator.freeBlock(handle);
+            freeNode(descriptor, handle);
         }
         initializeTree(reference);
     }
@@ -133,15 +155,19 @@ final class EntryTree {
     boolean freeDetachedNodes(int maxNodeCount) {
         for (int nodeCount = 0; nodeCount < maxNodeCount && detachedHandle != 0; nodeCount++) {
             long handle = detachedHandle;
-            int childCount = getItemCount(detachedDescriptor);
+            long descriptor = detachedDescriptor;
             detachedDescriptor = getLong(getAddress(handle) + NEXT_DETACHED_OFFSET);
             detachedHandle = getLong(getAddress(handle) + NEXT_DETACHED_OFFSET + HANDLE_OFFSET);
-            for (int child = 0; child < childCount; child++) {
+            for (int child = 0; child < getItemCount(descriptor); child++) {
                 detachTree(getAddress(handle) + child * recordBytes);
             }
-            allocator.freeBlock(handle);
+            freeNode(descriptor, handle);
         }
         return detachedHandle != 0;
+    }
+
+    private void freeNode(long descriptor, long handle) {
+        blocks.freeBlock(handle, getNodeBytes(descriptor));
     }
 
     /** Frees a node and pushes the records of its replacements, which include a range of the batch. */
@@ -158,7 +184,7 @@ final class EntryTree {
         }
         // Freeing first lets the replacement reuse the block while it is in the cache.
         if (handle != 0) {
-            allocator.freeBlock(handle);
+            freeNode(descriptor, handle);
         }
         if (getKind(descriptor) == 0) {
             packEntries();
@@ -191,8 +217,8 @@ final class EntryTree {
     }
 
     private static boolean hasExpiredLeaf(long reference, long cutoff) {
-        while (getKind(getLong(reference)) > 0) {
-            reference = getAddress(getLong(reference + HANDLE_OFFSET));
+        while (!isLeaf(reference)) {
+            reference = getNode(reference);
         }
         return getNewestTime(getLong(reference)) <= cutoff;
     }
@@ -219,7 +245,7 @@ final class EntryTree {
             }
             int entryCount = toIndex - fromIndex;
             long newestTime = leafEntries.getTime(toIndex - 1);
-            long handle = allocator.allocateBlock(entryCount * Long.BYTES);
+            long handle = blocks.allocateBlock(entryCount * Long.BYTES);
             leafEntries.storeEntries(fromIndex, toIndex, getAddress(handle));
             int record = pushRecord(encodeDescriptor(newestTime, 0, entryCount), handle);
             Arrays.fill(stack, record + SUMS_INDEX, record + recordLongs, 0);
@@ -242,7 +268,7 @@ final class EntryTree {
                     Int128.addTo(stack, index - recordLongs, stack[index], stack[index + 1]);
                 }
             }
-            long handle = allocator.allocateBlock(longCount * Long.BYTES);
+            long handle = blocks.allocateBlock(longCount * Long.BYTES);
             for (int index = 0; index < longCount; index++) {
                 putLong(getAddress(handle) + (long) index * Long.BYTES, stack[start + index]);
             }

@@ -43,6 +43,13 @@ final class KeySlot {
         return (int) (tag >>> 32);
     }
 
+    /** Returns whether the slot has a key whose events have all expired. */
+    static boolean isExpired(long slot, long cutoff) {
+        // One branch, because whether a slot is empty is unpredictable. Bit 63 of (tag | -tag) is set unless tag is 0.
+        long tag = getTag(slot);
+        return ((tag | -tag) & (EntrySequence.getNewestEventTime(slot + SEQUENCE_OFFSET) - cutoff - 1)) < 0;
+    }
+
     /** Compares the rest of the key of a slot whose tag matches. */
     static boolean hasKey(long slot, byte[] array, int offset, int length) {
         long content = getLong(slot + KEY_OFFSET);
@@ -57,12 +64,12 @@ final class KeySlot {
         return true;
     }
 
-    static void storeKey(long slot, long tag, byte[] array, int offset, int length, SlabAllocator allocator) {
+    static void storeKey(long slot, long tag, byte[] array, int offset, int length, BlockCache blocks) {
         long content;
         if (length <= MAX_INLINE_KEY_BYTES) {
             content = readKeyWord(array, offset, length);
         } else {
-            content = allocator.allocateBlock(length);
+            content = blocks.allocateBlock(length);
             for (int index = 0; index < length; index += Long.BYTES) {
                 putLong(getAddress(content) + index, readKeyWord(array, offset + index, length - index));
             }
@@ -73,13 +80,13 @@ final class KeySlot {
 
     static void prefetchKey(long slot, Prefetcher prefetcher) {
         if (hasExternalKey(slot)) {
-            prefetcher.queueAddress(getAddress(getLong(slot + KEY_OFFSET)));
+            prefetcher.queueRange(getAddress(getLong(slot + KEY_OFFSET)), 2 * Long.BYTES);
         }
     }
 
-    static void freeKey(long slot, SlabAllocator allocator) {
+    static void freeKey(long slot, BlockCache blocks) {
         if (hasExternalKey(slot)) {
-            allocator.freeBlock(getLong(slot + KEY_OFFSET));
+            blocks.freeBlock(getLong(slot + KEY_OFFSET), (int) getTag(slot) >>> 8);
         }
     }
 

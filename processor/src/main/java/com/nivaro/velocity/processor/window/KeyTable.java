@@ -2,10 +2,7 @@ package com.nivaro.velocity.processor.window;
 
 import static com.nivaro.velocity.processor.window.KeySlot.getHash;
 import static com.nivaro.velocity.processor.window.KeySlot.getTag;
-import static com.nivaro.velocity.processor.window.SlabAllocator.getAddress;
-
-import com.nivaro.velocity.processor.memory.RawMemory;
-import java.util.Arrays;
+import static com.nivaro.velocity.processor.window.SegmentDirectory.getPosition;
 
 /**
  * Maps keys to {@link EntrySequence} addresses by extendible hashing, so that growing or shrinking rehashes at most two
@@ -13,78 +10,59 @@ import java.util.Arrays;
  * address is valid until the next insertion or sweep.
  */
 final class KeyTable {
-    /** Positions are in {@code [0, POSITION_COUNT)}; a segment of depth d covers {@code POSITION_COUNT >> d} of them. */
-    static final long POSITION_COUNT = 1L << 32;
-
     static final long NOT_FOUND = 0;
 
     private static final int MIN_SEGMENT_BYTES = 8 * KeySlot.BYTES;
     private static final int MAX_SEGMENT_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
-    private static final int MAX_DEPTH = 22;
+
+    /** Always two cache lines, which cover most probe sequences. */
+    private static final int PREFETCHED_BYTES = 3 * KeySlot.BYTES;
 
     private final SlabAllocator allocator;
+    private final BlockCache blocks;
     private final EntrySequence sequences;
 
-    /** Indexed by the top {@link #directoryDepth} bits of a position. Empty while there is no key. */
-    private Segment[] directory = {};
-
-    /** The address of each element of {@link #directory}, which saves lookups a dependent load. */
-    private long[] segmentAddresses = {};
-
-    private int directoryDepth;
+    /** Has no segment while there is no key. */
+    private final SegmentDirectory directory;
 
     /** Common to all segments; less than the maximum only while there is one. */
     private int segmentBytes;
 
     private long keyCount;
 
-    private static final class Segment {
-        final long handle;
-        final long firstPosition;
-        final int depth;
-        int keyCount;
-
-        Segment(long handle, long firstPosition, int depth) {
-            this.handle = handle;
-            this.firstPosition = firstPosition;
-            this.depth = depth;
-        }
-
-        long getPositionCount() {
-            return POSITION_COUNT >> depth;
-        }
-    }
-
-    KeyTable(SlabAllocator allocator, EntrySequence sequences) {
+    KeyTable(SlabAllocator allocator, BlockCache blocks, EntrySequence sequences) {
         this.allocator = allocator;
+        this.blocks = blocks;
         this.sequences = sequences;
+        directory = new SegmentDirectory(allocator);
     }
 
     long getKeyCount() {
         return keyCount;
     }
 
-    void prefetchSlot(int hash, Prefetcher prefetcher) {
-        if (keyCount > 0) {
-            long segment = getSegmentAddress(hash);
-            prefetcher.queueAddress(segment + getHomeOffset(hash));
-            prefetcher.queueAddress(segment + wrapOffset(getHomeOffset(hash) + 2 * KeySlot.BYTES));
-        }
-    }
-
-    /** Queues the blocks of the first key that has this hash. */
-    void prefetchBlocks(int hash, boolean includesSum, Prefetcher prefetcher) {
+    void prefetchSlots(int[] hashes, int hashCount, Prefetcher prefetcher) {
         if (keyCount == 0) {
             return;
         }
-        long segment = getSegmentAddress(hash);
+        for (int index = 0; index < hashCount; index++) {
+            int homeOffset = Math.min(getHomeOffset(hashes[index]), segmentBytes - PREFETCHED_BYTES);
+            prefetcher.queueRange(directory.getAddress(getPosition(hashes[index])) + homeOffset, PREFETCHED_BYTES);
+        }
+    }
+
+    /** Returns the first slot that has this hash, or {@link #NOT_FOUND}. */
+    long findSlotByHash(int hash) {
+        if (keyCount == 0) {
+            return NOT_FOUND;
+        }
+        long segment = directory.getAddress(getPosition(hash));
         for (int offset = getHomeOffset(hash); getTag(segment + offset) != 0; offset = getNextOffset(offset)) {
             if (getHash(getTag(segment + offset)) == hash) {
-                KeySlot.prefetchKey(segment + offset, prefetcher);
-                EntrySequence.prefetchEntries(segment + offset + KeySlot.SEQUENCE_OFFSET, includesSum, prefetcher);
-                return;
+                return segment + offset;
             }
         }
+        return NOT_FOUND;
     }
 
     long findSequence(int hash, byte[] array, int keyOffset, int length) {
@@ -92,7 +70,7 @@ final class KeyTable {
             return NOT_FOUND;
         }
         long expectedTag = KeySlot.encodeTag(hash, array, keyOffset, length);
-        long segment = getSegmentAddress(hash);
+        long segment = directory.getAddress(getPosition(hash));
         for (int offset = getHomeOffset(hash); ; offset = getNextOffset(offset)) {
             long tag = getTag(segment + offset);
             if (tag == expectedTag && KeySlot.hasKey(segment + offset, array, keyOffset, length)) {
@@ -108,70 +86,42 @@ final class KeyTable {
     long insertKey(int hash, byte[] array, int keyOffset, int length) {
         if (keyCount == 0) {
             segmentBytes = MIN_SEGMENT_BYTES;
-            directoryDepth = 0;
-            directory = new Segment[1];
-            segmentAddresses = new long[1];
-            installSegment(0, 0);
+            directory.installSegment(0, 0, segmentBytes);
         }
-        while (getSegment(getPosition(hash)).keyCount >= getMaxKeysPerSegment()) {
-            growSegment(getSegment(getPosition(hash)));
+        while (directory.getKeyCount(getPosition(hash)) >= getMaxKeysPerSegment()) {
+            growSegment(directory.getFirstPosition(getPosition(hash)));
         }
         long slot = claimSlot(hash);
-        KeySlot.storeKey(slot, KeySlot.encodeTag(hash, array, keyOffset, length), array, keyOffset, length, allocator);
+        KeySlot.storeKey(slot, KeySlot.encodeTag(hash, array, keyOffset, length), array, keyOffset, length, blocks);
         keyCount++;
         return slot + KeySlot.SEQUENCE_OFFSET;
     }
 
-    /** Returns the position after the segment that covers {@code position}. */
-    long getSegmentEnd(long position) {
-        if (keyCount == 0) {
-            return POSITION_COUNT;
-        }
-        return getSegment(position).firstPosition + getSegment(position).getPositionCount();
-    }
-
-    /** Removes the expired keys of the segment that covers {@code position}, and merges it if it is sparse. */
-    void sweepSegment(long position, long cutoff) {
-        if (keyCount == 0) {
-            return;
-        }
-        Segment segment = getSegment(position);
-        long address = getAddress(segment.handle);
+    /**
+     * Removes the expired keys of the segment that covers {@code position}, and merges it if it is sparse. Returns the
+     * position after that segment. The table must have a key.
+     */
+    long sweepSegment(long position, long cutoff) {
+        long endPosition = directory.getFirstPosition(position) + directory.getPositionCount(position);
+        long address = directory.getAddress(position);
+        int removedCount = 0;
         for (int offset = 0; offset < segmentBytes; offset += KeySlot.BYTES) {
             long slot = address + offset;
-            while (getTag(slot) != 0 && EntrySequence.isExpired(slot + KeySlot.SEQUENCE_OFFSET, cutoff)) {
+            while (KeySlot.isExpired(slot, cutoff)) {
                 sequences.freeEntries(slot + KeySlot.SEQUENCE_OFFSET);
-                KeySlot.freeKey(slot, allocator);
+                KeySlot.freeKey(slot, blocks);
                 removeSlot(address, offset);
-                segment.keyCount--;
-                keyCount--;
+                removedCount++;
             }
         }
-        mergeSparseSegments(segment);
+        directory.addKeyCount(position, -removedCount);
+        keyCount -= removedCount;
         if (keyCount == 0) {
-            freeSegments();
+            directory.clearDirectory();
+        } else {
+            mergeSparseSegments(directory.getFirstPosition(position));
         }
-    }
-
-    /**
-     * Maps the hash u in [0, 1) to (2u + u * u) / 3. Keys are then twice as dense at the first position as at the last,
-     * so segments fill at different times and the table grows smoothly instead of doubling at once.
-     */
-    private static long getPosition(int hash) {
-        long fraction = Integer.toUnsignedLong(hash);
-        return ((2 * fraction + ((fraction * fraction) >>> 32)) * 0x5555_5555L) >>> 32;
-    }
-
-    private int getDirectoryIndex(long position) {
-        return (int) (position >>> (Integer.SIZE - directoryDepth));
-    }
-
-    private Segment getSegment(long position) {
-        return directory[getDirectoryIndex(position)];
-    }
-
-    private long getSegmentAddress(int hash) {
-        return segmentAddresses[getDirectoryIndex(getPosition(hash))];
+        return endPosition;
     }
 
     private int getMaxKeysPerSegment() {
@@ -191,13 +141,13 @@ final class KeyTable {
     }
 
     private long claimSlot(int hash) {
-        Segment segment = getSegment(getPosition(hash));
-        long address = getAddress(segment.handle);
+        long position = getPosition(hash);
+        long address = directory.getAddress(position);
         int offset = getHomeOffset(hash);
         while (getTag(address + offset) != 0) {
             offset = getNextOffset(offset);
         }
-        segment.keyCount++;
+        directory.addKeyCount(position, 1);
         return address + offset;
     }
 
@@ -213,75 +163,45 @@ final class KeyTable {
         }
     }
 
-    private void growSegment(Segment segment) {
+    private void growSegment(long firstPosition) {
+        long handle = directory.getHandle(firstPosition);
         int previousBytes = segmentBytes;
         if (segmentBytes < MAX_SEGMENT_BYTES) {
             segmentBytes *= 2;
-            installSegment(0, 0);
+            directory.installSegment(0, 0, segmentBytes);
         } else {
-            if (segment.depth == directoryDepth) {
-                doubleDirectory();
-            }
-            installSegment(segment.firstPosition, segment.depth + 1);
-            installSegment(segment.firstPosition + segment.getPositionCount() / 2, segment.depth + 1);
+            int depth = directory.getDepth(firstPosition) + 1;
+            directory.installSegment(firstPosition, depth, segmentBytes);
+            directory.installSegment(firstPosition + directory.getPositionCount(firstPosition), depth, segmentBytes);
         }
-        rehashSegment(segment, previousBytes);
+        rehashSegment(handle, previousBytes);
     }
 
     /** Merges once per call, which bounds the work; successive sweeps continue. */
-    private void mergeSparseSegments(Segment segment) {
-        if (segment.depth == 0) {
+    private void mergeSparseSegments(long firstPosition) {
+        int depth = directory.getDepth(firstPosition);
+        long siblingPosition = firstPosition ^ directory.getPositionCount(firstPosition);
+        if (depth == 0
+                || directory.getDepth(siblingPosition) != depth
+                || directory.getKeyCount(firstPosition) + directory.getKeyCount(siblingPosition)
+                        > getMaxKeysPerSegment() / 2) {
             return;
         }
-        Segment sibling = getSegment(segment.firstPosition ^ segment.getPositionCount());
-        if (sibling.depth == segment.depth && segment.keyCount + sibling.keyCount <= getMaxKeysPerSegment() / 2) {
-            installSegment(segment.firstPosition & sibling.firstPosition, segment.depth - 1);
-            rehashSegment(segment, segmentBytes);
-            rehashSegment(sibling, segmentBytes);
-        }
-    }
-
-    private void doubleDirectory() {
-        if (directoryDepth == MAX_DEPTH) {
-            throw new IllegalStateException("keyCount=%d needs a depth above %d".formatted(keyCount, MAX_DEPTH));
-        }
-        directoryDepth++;
-        directory = Arrays.copyOf(directory, 1 << directoryDepth);
-        segmentAddresses = Arrays.copyOf(segmentAddresses, directory.length);
-        for (int index = directory.length - 1; index > 0; index--) {
-            directory[index] = directory[index / 2];
-            segmentAddresses[index] = segmentAddresses[index / 2];
-        }
-    }
-
-    /** Points the directory at a new, empty segment. */
-    private void installSegment(long firstPosition, int depth) {
-        var segment = new Segment(allocator.allocateBlock(segmentBytes), firstPosition, depth);
-        RawMemory.zeroBytes(getAddress(segment.handle), segmentBytes);
-        int fromIndex = getDirectoryIndex(firstPosition);
-        int toIndex = fromIndex + (1 << (directoryDepth - depth));
-        Arrays.fill(directory, fromIndex, toIndex, segment);
-        Arrays.fill(segmentAddresses, fromIndex, toIndex, getAddress(segment.handle));
+        long handle = directory.getHandle(firstPosition);
+        long siblingHandle = directory.getHandle(siblingPosition);
+        directory.installSegment(Math.min(firstPosition, siblingPosition), depth - 1, segmentBytes);
+        rehashSegment(handle, segmentBytes);
+        rehashSegment(siblingHandle, segmentBytes);
     }
 
     /** Moves the keys of a segment that has left the directory to its replacements, and frees it. */
-    private void rehashSegment(Segment segment, int byteCount) {
-        long address = getAddress(segment.handle);
+    private void rehashSegment(long handle, int byteCount) {
+        long address = SlabAllocator.getAddress(handle);
         for (long slot = address; slot < address + byteCount; slot += KeySlot.BYTES) {
             if (getTag(slot) != 0) {
                 KeySlot.moveSlot(slot, claimSlot(getHash(getTag(slot))));
             }
         }
-        allocator.freeBlock(segment.handle);
-    }
-
-    private void freeSegments() {
-        for (long position = 0;
-                position < POSITION_COUNT;
-                position += getSegment(position).getPositionCount()) {
-            allocator.freeBlock(getSegment(position).handle);
-        }
-        directory = new Segment[0];
-        segmentAddresses = new long[0];
+        allocator.freeBlock(handle);
     }
 }

@@ -3,11 +3,10 @@ package com.nivaro.velocity.processor.window;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.memory.RawMemory;
 import java.lang.foreign.MemorySegment;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,10 +14,14 @@ import org.jspecify.annotations.Nullable;
  * one class. An empty slab can serve any class, and a chunk of empty slabs goes back to {@link NativeMemory}. Chunks
  * start small, so that a nearly empty store is cheap, and are huge pages from 2 MiB on.
  *
+ * <p>Blocks never move. Allocation prefers the slab with the lowest index, so that after a peak the other chunks become
+ * empty as their blocks are replaced.
+ *
  * <p>A handle is never 0. It holds the slab's index above the block's address, so that access needs no lookup.
  */
 final class SlabAllocator implements AutoCloseable {
     static final int MAX_BLOCK_BYTES = 64 << 10;
+    static final int SIZE_CLASS_COUNT = getSizeClass(MAX_BLOCK_BYTES) + 1;
 
     private static final int ALIGNMENT_BITS = 4;
     private static final int ADDRESS_BITS = 48;
@@ -26,14 +29,18 @@ final class SlabAllocator implements AutoCloseable {
     private static final int MAX_SLAB_COUNT = 1 << (Long.SIZE - SLAB_INDEX_SHIFT);
     private static final int MIN_SLAB_BYTES = 1024;
 
-    /** Per size class, a doubly linked list of the slabs that have a free block. */
-    private final @Nullable Slab[] availableSlabs = new Slab[getSizeClass(MAX_BLOCK_BYTES) + 1];
-
     private final List<Slab> slabs = new ArrayList<>();
-    private final ArrayDeque<Slab> unmappedSlabs = new ArrayDeque<>(0);
-    private final SequencedSet<Slab> emptySlabs = new LinkedHashSet<>();
-    private final SequencedSet<Chunk> chunks = new LinkedHashSet<>();
+    private final BitSet mappedSlabs = new BitSet(0);
+    private final BitSet emptySlabs = new BitSet(0);
+
+    /** Per size class, the slabs that have both used and free blocks. */
+    private final @Nullable BitSet[] partialSlabs = new BitSet[SIZE_CLASS_COUNT];
+
+    /** Per size class, the last result of {@link #selectSlab} while it has a free block. */
+    private final @Nullable Slab[] currentSlabs = new Slab[SIZE_CLASS_COUNT];
+
     private long allocatedBytes;
+    private long usedBytes;
 
     private static final class Chunk {
         final MemorySegment memory;
@@ -50,12 +57,6 @@ final class SlabAllocator implements AutoCloseable {
 
         @Nullable
         Chunk chunk;
-
-        @Nullable
-        Slab previous;
-
-        @Nullable
-        Slab next;
 
         long address;
         int byteCount;
@@ -82,10 +83,13 @@ final class SlabAllocator implements AutoCloseable {
 
     /** Returns the handle of a block with undefined content. */
     long allocateBlock(int byteCount) {
-        Slab slab = availableSlabs[getSizeClass(byteCount)];
+        int sizeClass = getSizeClass(byteCount);
+        Slab slab = currentSlabs[sizeClass];
         if (slab == null) {
-            slab = openSlab(roundBlockBytes(byteCount));
+            slab = selectSlab(roundBlockBytes(byteCount));
+            currentSlabs[sizeClass] = slab;
         }
+        usedBytes += slab.blockBytes;
         long address = slab.freeListHead;
         if (address == 0) {
             // With no freed block, the used blocks are a prefix of the slab.
@@ -94,7 +98,8 @@ final class SlabAllocator implements AutoCloseable {
             slab.freeListHead = RawMemory.getLong(address);
         }
         if (++slab.usedBlockCount == slab.blockCount) {
-            unlinkSlab(slab);
+            getPartialSlabs(slab.blockBytes).clear(slab.index);
+            currentSlabs[sizeClass] = null;
         }
         return (long) slab.index << SLAB_INDEX_SHIFT | address >>> ALIGNMENT_BITS;
     }
@@ -104,8 +109,10 @@ final class SlabAllocator implements AutoCloseable {
         long address = getAddress(handle);
         RawMemory.putLong(address, slab.freeListHead);
         slab.freeListHead = address;
+        usedBytes -= slab.blockBytes;
         if (slab.usedBlockCount-- == slab.blockCount) {
-            linkSlab(slab);
+            getPartialSlabs(slab.blockBytes).set(slab.index);
+            currentSlabs[getSizeClass(slab.blockBytes)] = null;
         }
         if (slab.usedBlockCount == 0) {
             closeSlab(slab);
@@ -116,10 +123,15 @@ final class SlabAllocator implements AutoCloseable {
         return allocatedBytes;
     }
 
+    /** Returns whether less than half of the allocated memory is in blocks. */
+    boolean isSparse() {
+        return 2 * usedBytes < allocatedBytes;
+    }
+
     @Override
     public void close() {
-        while (!chunks.isEmpty()) {
-            freeChunk(chunks.getLast());
+        while (!mappedSlabs.isEmpty()) {
+            freeChunk(getChunk(slabs.get(mappedSlabs.length() - 1)));
         }
     }
 
@@ -127,27 +139,34 @@ final class SlabAllocator implements AutoCloseable {
         return Math.max(ALIGNMENT_BITS, Integer.SIZE - 3 - Integer.numberOfLeadingZeros(byteCount - 1));
     }
 
-    private static int getSizeClass(int byteCount) {
+    static int getSizeClass(int byteCount) {
         int stepBits = getStepBits(byteCount);
         return 4 * (stepBits - ALIGNMENT_BITS) + ((byteCount - 1) >>> stepBits);
     }
 
-    private Slab openSlab(int blockBytes) {
-        if (emptySlabs.isEmpty()) {
+    private Slab selectSlab(int blockBytes) {
+        int partialIndex = getPartialSlabs(blockBytes).nextSetBit(0);
+        int emptyIndex = emptySlabs.nextSetBit(0);
+        if (partialIndex >= 0 && (emptyIndex < 0 || partialIndex < emptyIndex)) {
+            return slabs.get(partialIndex);
+        }
+        if (emptyIndex < 0) {
             allocateChunk(blockBytes);
         }
-        Slab slab = emptySlabs.removeLast();
+        Slab slab = slabs.get(emptySlabs.nextSetBit(0));
+        emptySlabs.clear(slab.index);
         slab.blockBytes = blockBytes;
         slab.blockCount = slab.byteCount / blockBytes;
         slab.freeListHead = 0;
         getChunk(slab).usedSlabCount++;
-        linkSlab(slab);
+        getPartialSlabs(blockBytes).set(slab.index);
         return slab;
     }
 
     private void closeSlab(Slab slab) {
-        unlinkSlab(slab);
-        emptySlabs.addLast(slab);
+        getPartialSlabs(slab.blockBytes).clear(slab.index);
+        emptySlabs.set(slab.index);
+        Arrays.fill(currentSlabs, null);
         Chunk chunk = getChunk(slab);
         if (--chunk.usedSlabCount == 0) {
             freeChunk(chunk);
@@ -159,14 +178,13 @@ final class SlabAllocator implements AutoCloseable {
         boolean isHugePage = allocatedBytes >= NativeMemory.HUGE_PAGE_BYTES;
         int slabBytes = Math.max(blockBytes, Math.clamp(allocatedBytes / 16, MIN_SLAB_BYTES, MAX_BLOCK_BYTES));
         var chunk = new Chunk(NativeMemory.allocate(isHugePage ? NativeMemory.HUGE_PAGE_BYTES : slabBytes));
-        chunks.add(chunk);
         allocatedBytes += chunk.memory.byteSize();
         for (long offset = 0; offset < chunk.memory.byteSize(); offset += slabBytes) {
-            if (unmappedSlabs.isEmpty()) {
-                slabs.add(new Slab(slabs.size()));
-                unmappedSlabs.add(slabs.getLast());
+            int index = mappedSlabs.nextClearBit(0);
+            if (index == slabs.size()) {
+                slabs.add(new Slab(index));
             }
-            Slab slab = unmappedSlabs.removeLast();
+            Slab slab = slabs.get(index);
             slab.chunk = chunk;
             slab.address = chunk.memory.address() + offset;
             slab.byteCount = slabBytes;
@@ -175,17 +193,17 @@ final class SlabAllocator implements AutoCloseable {
                         "slabIndex=%d with address=%x does not fit in a handle".formatted(slab.index, slab.address));
             }
             chunk.slabs.add(slab);
-            emptySlabs.addFirst(slab);
+            mappedSlabs.set(index);
+            emptySlabs.set(index);
         }
     }
 
     private void freeChunk(Chunk chunk) {
         for (Slab slab : chunk.slabs) {
-            emptySlabs.remove(slab);
+            emptySlabs.clear(slab.index);
             slab.chunk = null;
-            unmappedSlabs.add(slab);
+            mappedSlabs.clear(slab.index);
         }
-        chunks.remove(chunk);
         allocatedBytes -= chunk.memory.byteSize();
         NativeMemory.free(chunk.memory);
     }
@@ -197,24 +215,13 @@ final class SlabAllocator implements AutoCloseable {
         return slab.chunk;
     }
 
-    private void linkSlab(Slab slab) {
-        int sizeClass = getSizeClass(slab.blockBytes);
-        slab.previous = null;
-        slab.next = availableSlabs[sizeClass];
-        if (slab.next != null) {
-            slab.next.previous = slab;
+    private BitSet getPartialSlabs(int blockBytes) {
+        int sizeClass = getSizeClass(blockBytes);
+        BitSet partial = partialSlabs[sizeClass];
+        if (partial == null) {
+            partial = new BitSet();
+            partialSlabs[sizeClass] = partial;
         }
-        availableSlabs[sizeClass] = slab;
-    }
-
-    private void unlinkSlab(Slab slab) {
-        if (slab.previous == null) {
-            availableSlabs[getSizeClass(slab.blockBytes)] = slab.next;
-        } else {
-            slab.previous.next = slab.next;
-        }
-        if (slab.next != null) {
-            slab.next.previous = slab.previous;
-        }
+        return partial;
     }
 }

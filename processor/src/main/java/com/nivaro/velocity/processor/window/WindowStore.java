@@ -13,19 +13,19 @@ import org.jspecify.annotations.Nullable;
  * <p>Columns are numbered across all windows in their order. A totals array holds a 128-bit (low, high) pair per
  * column. {@code logTime} never decreases between calls, and times are within 2^47 ms (4,400 years) of 0.
  *
- * <p>For a batch of 16 to 64 keys, call {@link #prefetch} for all, then {@link #prefetchEntries} for all, then {@link
- * #add} or {@link #read}. Prefetching is optional and affects no result.
+ * <p>For a batch of 16 to 64 keys, call {@link #prefetch} for all, then {@link #add} or {@link #read} for each.
+ * Prefetching is optional and affects no result.
  */
 public final class WindowStore implements AutoCloseable {
+    private static final int MAX_PREFETCH_COUNT = 64;
+
     private final Hasher64 hasher;
     private final int columnCount;
-    private final Prefetcher slotPrefetcher = new Prefetcher();
-    private final Prefetcher blockPrefetcher = new Prefetcher();
+    private final Prefetcher prefetcher = new Prefetcher();
     private final WindowTable[] tables;
+    private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
+    private int prefetchCount;
     private boolean isClosed;
-
-    /** Whether the last access asked for totals. An owner's do and a follower's do not, so it predicts the next. */
-    private boolean expectsTotals;
 
     public WindowStore(List<WindowSpec> windows, long hashSeed) {
         hasher = Hashing.komihash5_0(hashSeed);
@@ -43,18 +43,10 @@ public final class WindowStore implements AutoCloseable {
         return hasher.hashBytesToLong(array, offset, length);
     }
 
+    /** Announces a key. The next add or read loads the state of all announced keys, with overlapping cache misses. */
     public void prefetch(long hash) {
-        requireOpen();
-        for (WindowTable table : tables) {
-            table.getKeys().prefetchSlot((int) hash, slotPrefetcher);
-        }
-    }
-
-    public void prefetchEntries(long hash) {
-        requireOpen();
-        slotPrefetcher.drainQueue();
-        for (WindowTable table : tables) {
-            table.getKeys().prefetchBlocks((int) hash, expectsTotals, blockPrefetcher);
+        if (prefetchCount < MAX_PREFETCH_COUNT) {
+            prefetchHashes[prefetchCount++] = (int) hash;
         }
     }
 
@@ -76,8 +68,7 @@ public final class WindowStore implements AutoCloseable {
         if (eventTime > Descriptor.MAX_TIME) {
             throw new IllegalStateException("eventTime=%d exceeds %d".formatted(eventTime, Descriptor.MAX_TIME));
         }
-        beginAccess();
-        expectsTotals = totals != null;
+        beginAccess(totals != null, logTime);
         if (totals != null) {
             Arrays.fill(totals, 0, 2 * columnCount, 0);
         }
@@ -91,7 +82,7 @@ public final class WindowStore implements AutoCloseable {
 
     /** Writes a key's totals at {@code asOf}, which is at least every {@code logTime} so far. Changes no state. */
     public void read(long hash, byte[] array, int offset, int length, long asOf, long[] totals) {
-        beginAccess();
+        beginAccess(true, asOf);
         Arrays.fill(totals, 0, 2 * columnCount, 0);
         for (WindowTable table : tables) {
             table.sumEntries(table.getKeys().findSequence((int) hash, array, offset, length), asOf, totals);
@@ -103,7 +94,7 @@ public final class WindowStore implements AutoCloseable {
      * none is due. Returns whether more is due, in which case it should be called again soon.
      */
     public boolean sweep(long logTime) {
-        beginAccess();
+        requireOpen();
         boolean isBehind = false;
         for (WindowTable table : tables) {
             isBehind |= table.sweepSlice(logTime);
@@ -136,10 +127,23 @@ public final class WindowStore implements AutoCloseable {
         }
     }
 
-    private void beginAccess() {
+    /** The first access predicts the rest of its batch: an owner asks for totals and a follower does not. */
+    private void beginAccess(boolean includesSum, long asOf) {
         requireOpen();
-        slotPrefetcher.drainQueue();
-        blockPrefetcher.drainQueue();
+        if (prefetchCount > 0) {
+            loadAnnouncedKeys(includesSum, asOf);
+        }
+    }
+
+    private void loadAnnouncedKeys(boolean includesSum, long asOf) {
+        for (WindowTable table : tables) {
+            table.getKeys().prefetchSlots(prefetchHashes, prefetchCount, prefetcher);
+        }
+        prefetcher.drainQueue();
+        for (WindowTable table : tables) {
+            table.prefetchBlocks(prefetchHashes, prefetchCount, includesSum, asOf, prefetcher);
+        }
+        prefetchCount = 0;
     }
 
     /** Access to freed memory would crash the process instead of throwing. */

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.window;
 
+import static com.nivaro.velocity.processor.window.SegmentDirectory.POSITION_COUNT;
+
 /** The state of all keys for one window length. */
 final class WindowTable implements AutoCloseable {
     /** A key is freed at most this fraction of a window after its last event expires. */
@@ -12,6 +14,7 @@ final class WindowTable implements AutoCloseable {
     private final int firstColumn;
     private final long sweepPassMillis;
     private final SlabAllocator allocator = new SlabAllocator();
+    private final BlockCache blocks = new BlockCache(allocator);
     private final EntrySequence sequences;
     private final KeyTable keys;
 
@@ -26,12 +29,24 @@ final class WindowTable implements AutoCloseable {
         this.firstColumn = firstColumn;
         windowMillis = window.windowMillis();
         sweepPassMillis = Math.max(MIN_SWEEP_PASS_MILLIS, windowMillis / SWEEP_PASSES_PER_WINDOW);
-        sequences = new EntrySequence(new EntryCodec(window), allocator);
-        keys = new KeyTable(allocator, sequences);
+        sequences = new EntrySequence(new EntryCodec(window), blocks);
+        keys = new KeyTable(allocator, blocks, sequences);
     }
 
     KeyTable getKeys() {
         return keys;
+    }
+
+    /** Loads the blocks of the keys with these hashes, whose slots should be in the cache. */
+    void prefetchBlocks(int[] hashes, int hashCount, boolean includesSum, long asOf, Prefetcher prefetcher) {
+        for (int index = 0; index < hashCount; index++) {
+            long slot = keys.findSlotByHash(hashes[index]);
+            if (slot != KeyTable.NOT_FOUND) {
+                KeySlot.prefetchKey(slot, prefetcher);
+                sequences.prefetchEntries(slot + KeySlot.SEQUENCE_OFFSET, includesSum, prefetcher);
+            }
+        }
+        sequences.completePrefetch(getCutoff(asOf), prefetcher);
     }
 
     long getAllocatedBytes() {
@@ -59,24 +74,26 @@ final class WindowTable implements AutoCloseable {
         }
     }
 
-    /** Frees some detached tree nodes or sweeps one segment. Returns whether more work is due. */
+    /** Frees some detached tree nodes or cached blocks, or sweeps one segment. Returns whether more work is due. */
     boolean sweepSlice(long logTime) {
         if (logTime > sweepLogTime) {
             double passCount = (double) (logTime - sweepLogTime) / sweepPassMillis;
-            duePositionCount =
-                    Math.min(KeyTable.POSITION_COUNT, duePositionCount + passCount * KeyTable.POSITION_COUNT);
+            duePositionCount = Math.min(POSITION_COUNT, duePositionCount + passCount * POSITION_COUNT);
             sweepLogTime = logTime;
         }
-        if (sequences.freeDetachedNodes(DETACHED_NODES_PER_SWEEP)) {
+        if (sequences.freeDetachedNodes(DETACHED_NODES_PER_SWEEP) || blocks.flushSlice()) {
             return true;
         }
         if (!isSegmentDue()) {
             return false;
         }
-        long endPosition = keys.getSegmentEnd(sweepPosition);
-        keys.sweepSegment(sweepPosition, getCutoff(logTime));
+        long endPosition = keys.sweepSegment(sweepPosition, getCutoff(logTime));
         duePositionCount -= (double) (endPosition - sweepPosition);
-        sweepPosition = endPosition % KeyTable.POSITION_COUNT;
+        sweepPosition = endPosition % POSITION_COUNT;
+        if (sweepPosition == 0 || keys.getKeyCount() == 0) {
+            blocks.requestFlush();
+            return true;
+        }
         return sequences.freeDetachedNodes(0) || isSegmentDue();
     }
 

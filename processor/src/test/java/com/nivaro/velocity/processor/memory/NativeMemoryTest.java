@@ -38,6 +38,16 @@ class NativeMemoryTest {
     }
 
     @Test
+    void unmapsSurplusOfTheReserve() {
+        IntStream.range(0, 300)
+                .mapToObj(_ -> NativeMemory.allocate(NativeMemory.HUGE_PAGE_BYTES))
+                .toList()
+                .forEach(NativeMemory::free);
+        NativeMemory.refillReserve(0);
+        assertThat(NativeMemory.getReserveBytes()).isEqualTo(512L << 20);
+    }
+
+    @Test
     void givesConcurrentCallersDistinctBlocks() {
         var blocks = IntStream.range(0, 16)
                 .parallel()

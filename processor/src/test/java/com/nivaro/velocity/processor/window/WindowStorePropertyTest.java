@@ -35,7 +35,9 @@ class WindowStorePropertyTest {
                 logTime += random.nextInt(2000) == 0 ? random.nextLong(3 * windowMillis) : 0;
                 String key = keys.get(random.nextInt(1 + random.nextInt(keys.size())));
                 checked.store.prefetch(checked.hashKey(key));
-                checked.store.prefetchEntries(checked.hashKey(key));
+                for (int count = random.nextInt(200) == 0 ? 100 : 0; count > 0; count--) {
+                    checked.store.prefetch(checked.hashKey(keys.get(random.nextInt(keys.size()))));
+                }
                 switch (random.nextInt(40)) {
                     case 0 -> checked.store.sweep(logTime);
                     case 1 -> checked.checkRead(key, logTime + random.nextLong(2 * windowMillis));

@@ -1,0 +1,27 @@
+package com.nivaro.velocity.processor.window;
+
+/** Accumulates the durations of timed benchmark sections. */
+final class CallTimes {
+    private static final long SLOW_NANOS = 500_000;
+
+    private long callCount;
+    private long slowCount;
+    private long totalNanos;
+    private long maxNanos;
+
+    /** Records a section that began at {@code startNanos} and returns the current time. */
+    long recordCall(long startNanos) {
+        long nowNanos = System.nanoTime();
+        long nanos = nowNanos - startNanos;
+        callCount++;
+        slowCount += nanos > SLOW_NANOS ? 1 : 0;
+        totalNanos += nanos;
+        maxNanos = Math.max(maxNanos, nanos);
+        return nowNanos;
+    }
+
+    String formatSummary(long eventCount) {
+        return "%5.1f ns/event, longest %5d us, %d of %d over 0.5 ms"
+                .formatted((double) totalNanos / eventCount, maxNanos / 1000, slowCount, callCount);
+    }
+}

@@ -1,0 +1,61 @@
+package com.nivaro.velocity.processor.window;
+
+import com.nivaro.velocity.processor.memory.NativeMemory;
+import java.util.SplittableRandom;
+
+/** One dense key per scenario, in simulated time. The command and results are in {@code journal/windows.md}. */
+final class HotKeyBenchmark {
+    private static final int READ_COUNT = 1_000_000;
+
+    private HotKeyBenchmark() {}
+
+    public static void main(String[] arguments) {
+        NativeMemory.refillReserve(512 << 20);
+        runScenario("warm-up", 1_000_000, 1, true, true);
+        runScenario("50 events per ms for 5 minutes", 300_000, 50, false, false);
+        runScenario("the same with totals", 300_000, 50, true, false);
+        runScenario("15M distinct times, with totals", 15_000_000, 1, true, false);
+        runScenario("15M events, each at a random time in the window", 15_000_000, 1, false, true);
+    }
+
+    private static void runScenario(
+            String name, long windowMillis, int eventsPerMilli, boolean readsTotals, boolean isAnyLateness) {
+        var random = new SplittableRandom(1);
+        var batched = new BatchedStore(windowMillis, readsTotals);
+        var batchTimes = new CallTimes();
+        var sweepTimes = new CallTimes();
+        long logTime = 0;
+        for (; logTime < windowMillis * 3 / 2; logTime++) {
+            if (logTime == windowMillis) {
+                batchTimes = new CallTimes();
+            }
+            for (int count = 0; count < eventsPerMilli; count++) {
+                long lateness = isAnyLateness && logTime >= windowMillis
+                        ? random.nextLong(windowMillis)
+                        : BatchedStore.generateLateness(random);
+                long amount = BatchedStore.generateAmount(random);
+                batched.submitEvent(1, logTime - lateness, amount, logTime, batchTimes, sweepTimes);
+            }
+        }
+        System.out.printf("%s: %.1f MB%n", name, batched.store.getAllocatedBytes() / 1e6);
+        System.out.println("  add       " + batchTimes.formatSummary(windowMillis / 2 * eventsPerMilli));
+
+        var readTimes = new CallTimes();
+        long[] totals = new long[4];
+        for (int count = 0; count < READ_COUNT; count++) {
+            long startNanos = System.nanoTime();
+            batched.readKey(1, logTime + random.nextLong(windowMillis), totals);
+            readTimes.recordCall(startNanos);
+        }
+        System.out.println("  idle read " + readTimes.formatSummary(READ_COUNT));
+
+        var expiryTimes = new CallTimes();
+        for (boolean isBehind = true; isBehind; ) {
+            long startNanos = System.nanoTime();
+            isBehind = batched.store.sweep(logTime + windowMillis);
+            expiryTimes.recordCall(startNanos);
+        }
+        System.out.println("  expiry    " + expiryTimes.formatSummary(windowMillis * eventsPerMilli));
+        batched.store.close();
+    }
+}
