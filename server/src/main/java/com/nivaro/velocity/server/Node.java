@@ -2,10 +2,10 @@ package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.http.HttpGateway;
 import com.nivaro.velocity.server.network.Acceptor;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
@@ -21,8 +21,11 @@ import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import io.netty.util.NetUtil;
 import io.netty.util.ResourceLeakDetector;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -99,19 +102,17 @@ public final class Node implements AutoCloseable {
     private void openResources() throws IOException {
         long startNanos = System.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-        Schema schema = Schema.parse(config.schemaText(), config.schemaFile().toString());
         NodeIdentity identity = NodeIdentity.fromConfig(config);
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
         long blockCacheBytes = Math.max(
                 CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
         CheckpointStorage storage = register(new CheckpointStorage(
                 directory.getStateDirectory(), CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes)));
-        Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, schema, storage);
+        Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, storage);
         WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints));
 
         NetworkContext context = new NetworkContext(
                 config,
-                schema.getDescriptor(),
                 new NodeHello(config, identity.computeClusterFingerprint()),
                 new PeerAddresses(config.layout().getNodes()));
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
@@ -129,12 +130,25 @@ public final class Node implements AutoCloseable {
         }
         register(new Acceptor(context, shards, transfers::serveTransfer)).startListening();
         shards.forEach(ShardThread::startThread);
+        register(startGateway());
         LOGGER.info(
                 "node {} listens on {} with {} shards; start-up took {} ms",
                 config.nodeId(),
                 config.listenAddress(),
                 shards.size(),
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    private HttpGateway startGateway() {
+        InetAddress host = config.listenAddress().getAddress();
+        String localServer = NetUtil.toSocketAddressString(new InetSocketAddress(
+                host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host,
+                config.listenAddress().getPort()));
+        return HttpGateway.start(
+                config.httpAddress(),
+                localServer,
+                config.layout().getNode(config.nodeId()).zone(),
+                this::isServing);
     }
 
     private void buildShard(

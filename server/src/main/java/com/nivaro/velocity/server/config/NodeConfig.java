@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.config;
 
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -22,7 +23,7 @@ public record NodeConfig(
         ClusterLayout layout,
         int nodeId,
         Path dataDirectory,
-        Path schemaFile,
+        Schema schema,
         String schemaText,
         InetSocketAddress listenAddress,
         InetSocketAddress httpAddress,
@@ -47,7 +48,7 @@ public record NodeConfig(
             "wal_size_limit",
             "clock_offset");
 
-    /** Reads {@code file} and the schema file that it names. Throws {@link ConfigException} if either is unusable. */
+    /** Reads {@code file} and the schema file that it names. Every exception names the file and the cause. */
     public static NodeConfig load(Path file) {
         ConfigSection root = new ConfigSection(file.toString(), parseYaml(readText(file), file.toString()), KEYS);
         ClusterLayout layout = parseLayout(root);
@@ -58,12 +59,13 @@ public record NodeConfig(
                 .orElseThrow(() -> root.createError("node_id=%d is not listed in nodes".formatted(nodeId)));
         InetSocketAddress listenAddress = resolveAddress(root, "listen_address", node.host(), node.port());
         Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
+        String schemaText = readText(schemaFile);
         return new NodeConfig(
                 layout,
                 nodeId,
                 file.toAbsolutePath().resolveSibling(root.getString("data_directory")),
-                schemaFile,
-                readText(schemaFile),
+                Schema.parse(schemaText, schemaFile.toString()),
+                schemaText,
                 listenAddress,
                 resolveAddress(root, "http_address", "127.0.0.1", listenAddress.getPort() + 1),
                 root.hasKey("shard_count")
@@ -81,7 +83,7 @@ public record NodeConfig(
         return layout.getPartitions(nodeId, 0, 1);
     }
 
-    static @Nullable Object parseYaml(String text, String sourceName) {
+    private static @Nullable Object parseYaml(String text, String sourceName) {
         try {
             return new Load(LoadSettings.builder().setLabel(sourceName).build()).loadFromString(text);
         } catch (YamlEngineException exception) {

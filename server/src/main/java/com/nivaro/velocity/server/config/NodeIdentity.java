@@ -10,10 +10,19 @@ import java.util.List;
 import java.util.UUID;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.json.JsonMapper;
 
-/** The settings that give stored data its meaning, and so cannot change once a node has started. */
-public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, List<Member> members, String schemaText) {
+/**
+ * The settings that give stored data its meaning, and so cannot change once a node has started.
+ *
+ * @param schemaText kept so that an operator can recover it; only {@code schemaFingerprint} is compared
+ */
+public record NodeIdentity(
+        UUID clusterId,
+        int nodeId,
+        int partitionCount,
+        List<Member> members,
+        long schemaFingerprint,
+        String schemaText) {
     private static final int FORMAT_VERSION = 1;
 
     public static NodeIdentity fromConfig(NodeConfig config) {
@@ -24,13 +33,14 @@ public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, List<
                 config.layout().getNodes().stream()
                         .map(node -> new Member(node.id(), node.zone()))
                         .toList(),
+                config.schema().getFingerprint(),
                 config.schemaText());
     }
 
     /** Returns a SHA-256 hash of everything that all nodes of a cluster must agree on. */
     public byte[] computeClusterFingerprint() {
         ByteWriter writer = new ByteWriter();
-        writeClusterSettings(writer).writeString(normalizeSchema());
+        writeClusterSettings(writer);
         try {
             return MessageDigest.getInstance("SHA-256").digest(writer.toByteArray());
         } catch (NoSuchAlgorithmException exception) {
@@ -56,6 +66,7 @@ public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, List<
                 nodeId,
                 reader.readVarInt(),
                 reader.readList(member -> new Member(member.readVarInt(), member.readString())),
+                reader.readLong(),
                 reader.readString());
     }
 
@@ -81,15 +92,10 @@ public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, List<
         if (!members.equals(configured.members)) {
             return describeDifference("nodes", members, configured.members);
         }
-        if (!normalizeSchema().equals(configured.normalizeSchema())) {
-            return describeDifference("schema", normalizeSchema(), configured.normalizeSchema());
+        if (schemaFingerprint != configured.schemaFingerprint) {
+            return "was created with another schema, whose text is in its identity file";
         }
         return null;
-    }
-
-    /** Drops comments and layout. The order of keys stays, because it assigns the ids of streams and fields. */
-    private String normalizeSchema() {
-        return JsonMapper.shared().writeValueAsString(NodeConfig.parseYaml(schemaText, "schema"));
     }
 
     private ByteWriter writeClusterSettings(ByteWriter writer) {
@@ -98,7 +104,8 @@ public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, List<
                 .writeVarLong(partitionCount)
                 .writeList(
                         members,
-                        (member, out) -> out.writeVarLong(member.nodeId()).writeString(member.zone()));
+                        (member, out) -> out.writeVarLong(member.nodeId()).writeString(member.zone()))
+                .writeLong(schemaFingerprint);
     }
 
     private static String describeDifference(String key, Object stored, Object configured) {

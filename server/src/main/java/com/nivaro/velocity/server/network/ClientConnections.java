@@ -30,7 +30,12 @@ final class ClientConnections {
         NodeConfig config = context.config();
         ByteWriter writer = connection.getResponseBuffer();
         int prefixOffset = FrameType.WELCOME.beginFrame(writer);
-        new Welcome(config.nodeId(), config.shardCount(), config.layout(), context.schema(), shard.getOwners())
+        new Welcome(
+                        config.nodeId(),
+                        config.shardCount(),
+                        config.layout(),
+                        config.schema().getDescriptor(),
+                        shard.getOwners())
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
         return connection;

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.RestoredCheckpoint;
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
@@ -33,14 +32,13 @@ public final class NodeRecovery {
 
     private NodeRecovery() {}
 
-    public static Checkpoints restoreCheckpoints(NodeConfig config, Schema schema, CheckpointStorage storage)
-            throws IOException {
+    public static Checkpoints restoreCheckpoints(NodeConfig config, CheckpointStorage storage) throws IOException {
         Checkpoints checkpoints = new Checkpoints(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
         List<Future<?>> tasks = new ArrayList<>();
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(), NodeThreads.createFactory("recovery"))) {
             for (int partition : config.getPartitions()) {
-                tasks.add(pool.submit(() -> restorePartition(config, schema, storage, partition, checkpoints)));
+                tasks.add(pool.submit(() -> restorePartition(config, storage, partition, checkpoints)));
             }
         }
         for (Future<?> task : tasks) {
@@ -65,11 +63,10 @@ public final class NodeRecovery {
     }
 
     private static StoredPartition restorePartition(
-            NodeConfig config, Schema schema, CheckpointStorage storage, int partition, Checkpoints checkpoints)
-            throws IOException {
+            NodeConfig config, CheckpointStorage storage, int partition, Checkpoints checkpoints) throws IOException {
         int partitionCount = config.layout().getPartitionCount();
         StoredPartition stored =
-                new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
+                new StoredPartition(partition, partitionCount, config.schema(), storage.openPartition(partition));
         RestoredCheckpoint state;
         try {
             state = stored.restoreCheckpoint();
@@ -77,7 +74,7 @@ public final class NodeRecovery {
             // The store has recorded the damage, so it opens empty now, and the replica catches up from a peer.
             LOGGER.error("partition {} has damaged window data", partition, damage);
             stored.store().close();
-            stored = new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
+            stored = new StoredPartition(partition, partitionCount, config.schema(), storage.openPartition(partition));
             state = stored.restoreCheckpoint();
         }
         checkpoints.partitions().put(partition, stored);

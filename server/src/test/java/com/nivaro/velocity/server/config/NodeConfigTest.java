@@ -14,7 +14,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class NodeConfigTest {
-    private static final String SCHEMA = "streams: {clicks: {fields: {user: string, page: string}}}\n";
+    private static final String SCHEMA = """
+            streams:
+              clicks:
+                fields: {user: string, page: string}
+                primary_key: user
+                aggregates: {user: {count_5m: {function: count, window: 5m}}}
+            """;
     private static final String SETTINGS = """
             cluster_id: 7c0e1a52-0000-4000-8000-000000000001
             node_id: 1
@@ -74,7 +80,7 @@ final class NodeConfigTest {
             node_id: 1                 | node_id: 2                 | node_id=1
             partition_count: 18        | partition_count: 9         | partition_count=18
             zone: c                    | zone: d                    | nodes=
-            user: string, page: string | page: string, user: string | schema=
+            user: string, page: string | page: string, user: string | another schema
             """)
     void refusesChangedIdentity(String original, String replacement, String expectedSetting) throws IOException {
         openDirectory(SETTINGS, SCHEMA);
@@ -87,7 +93,7 @@ final class NodeConfigTest {
     @Test
     void acceptsNewAddressesAndReformattedSchema() throws IOException {
         byte[] fingerprint = openDirectory(SETTINGS, SCHEMA);
-        String reformatted = "# A comment\nstreams:\n  clicks:\n    fields: {user: \"string\",   page: string}\n";
+        String reformatted = "# A comment\n" + SCHEMA.replace("user: string,", "user:   'string',");
         assertThat(openDirectory(SETTINGS.replace("7410", "7500"), reformatted)).isEqualTo(fingerprint);
     }
 

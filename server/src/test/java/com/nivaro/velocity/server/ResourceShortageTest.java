@@ -1,0 +1,62 @@
+package com.nivaro.velocity.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.AppendOptions;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class ResourceShortageTest {
+    private static final String STREAM = "transactions";
+
+    @Test
+    void refusesWritesButServesReadsWhileOverMemoryBudget(@TempDir Path directory) throws IOException {
+        long budgetMebibytes = (NativeMemory.getAllocatedBytes() >> 20) + 512;
+        try (InProcessCluster cluster =
+                new InProcessCluster(directory, "memory_budget: %dMiB".formatted(budgetMebibytes))) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                client.append(STREAM, createEvent("first"));
+                // The block is never touched, so it costs only address space.
+                MemorySegment ballast = NativeMemory.allocate(budgetMebibytes << 20);
+                try {
+                    InProcessCluster.waitUntil(
+                            "every owner reports the shortage", () -> isEveryOwnerOverBudget(client));
+                    AppendOptions shortTimeout = AppendOptions.DEFAULTS.withTimeout(Duration.ofSeconds(1));
+                    assertThatThrownBy(() -> client.append(STREAM, createEvent("second"), shortTimeout))
+                            .isInstanceOf(VelocityException.class);
+                    assertThat(client.read(STREAM, "card", "card").aggregates().getLong("count_5m"))
+                            .isEqualTo(1);
+                } finally {
+                    NativeMemory.free(ballast);
+                }
+                assertThat(client.append(STREAM, createEvent("second"))
+                                .aggregates()
+                                .getLong("count_5m"))
+                        .isEqualTo(2);
+            }
+        }
+    }
+
+    private static boolean isEveryOwnerOverBudget(VelocityClient client) {
+        return client.getStatus().partitions().stream()
+                .allMatch(partition -> partition.replicas().stream()
+                        .anyMatch(replica -> replica.problem().contains("exceeds memory_budget")));
+    }
+
+    private static Event createEvent(String id) {
+        return Event.withId(id)
+                .with("card", "card")
+                .with("merchant", "merchant")
+                .with("amount", 1);
+    }
+}
