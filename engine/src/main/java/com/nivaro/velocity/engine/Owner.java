@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 final class Owner {
     private static final long DIGEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    private final ShardHost host;
     private final RaftReplica raft;
     private final PartitionState state;
     private final RecordLookups lookups;
@@ -32,6 +33,7 @@ final class Owner {
             PartitionState state,
             PartitionStorage storage,
             long nowNanos) {
+        host = context.host();
         this.raft = raft;
         this.state = state;
         lookups = new RecordLookups(state, storage);
@@ -73,7 +75,8 @@ final class Owner {
                 proposer.addWrite(write, nowNanos);
             }
         }
-        if (nowNanos >= nextDigestNanos && state.getOffset() > digestOffset) {
+        // During a shortage writes are refused, so only this command advances log time, which frees window memory.
+        if (nowNanos >= nextDigestNanos && (state.getOffset() > digestOffset || host.getResourceShortage() != null)) {
             proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
             nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
             digestOffset = state.getOffset() + 1;
