@@ -7,7 +7,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
-import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +51,8 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         } catch (MalformedDataException exception) {
             stopReceiving();
             onMalformedInput(exception);
+        } catch (RuntimeException | Error failure) {
+            FatalErrors.haltProcess(Thread.currentThread(), failure);
         }
     }
 
@@ -63,7 +64,8 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public final void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (cause instanceof IOException) {
+        // Only the transport's failures get here. Some are unchecked, such as NotYetConnectedException.
+        if (cause instanceof Exception) {
             LOGGER.debug("the connection with {} failed", channel.remoteAddress(), cause);
             context.close();
         } else {

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.server.threads.FatalErrors;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -178,7 +179,7 @@ final class PeerLink {
             deadlineNanos = System.nanoTime() + retryDelayNanos;
             if (accepted) {
                 accepted = false;
-                disconnectionListener.run();
+                FatalErrors.runOrHalt(disconnectionListener);
             }
         }
     }
