@@ -1,6 +1,10 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.testkit.cluster.ClusterSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -31,7 +35,15 @@ final class ClusterShapeOptions {
     @Option(names = "--partitions", paramLabel = "N", description = "Default: shards x nodes, at least 6.")
     private @Nullable Integer partitionCount;
 
+    /** Checks the schema, which cannot be replaced once the cluster exists. */
     ClusterSettings getSettings() {
+        if (schemaFile != null) {
+            try {
+                Schema.parse(Files.readString(schemaFile), schemaFile.toString());
+            } catch (IOException exception) {
+                throw new UncheckedIOException(exception);
+            }
+        }
         return new ClusterSettings(nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, null);
     }
 }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.cli;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.Stream;
 
 /** Rows of text in aligned columns. */
@@ -12,6 +13,10 @@ final class TextTable {
 
     TextTable(String... headings) {
         rows.add(List.of(headings));
+    }
+
+    static String formatDecimal(double value) {
+        return String.format(Locale.ROOT, "%.2f", value);
     }
 
     void addRow(Object... cells) {

@@ -26,8 +26,17 @@ import picocli.CommandLine.ScopeType;
         sortOptions = false,
         usageHelpWidth = 110,
         subcommands = {
+            DemoCommand.class,
             ClusterCommand.class,
+            ServerCommand.class,
+            AppendCommand.class,
+            GetCommand.class,
+            DecideCommand.class,
+            StatusCommand.class,
+            CheckpointCommand.class,
+            NodeCommand.class,
             LoadCommand.class,
+            BenchmarkCommand.class,
             HelpCommand.class,
         })
 public final class VelocityCommand {

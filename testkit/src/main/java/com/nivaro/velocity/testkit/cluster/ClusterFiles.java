@@ -33,11 +33,15 @@ record ClusterFiles(Path directory) {
         return Files.exists(getStateFile());
     }
 
-    ClusterState readState() {
+    void checkExists() {
         if (!hasState()) {
             throw new IllegalArgumentException(
                     "%s does not exist; create the cluster with `velocity cluster start`".formatted(getStateFile()));
         }
+    }
+
+    ClusterState readState() {
+        checkExists();
         try {
             return JSON.readValue(getStateFile(), ClusterState.class);
         } catch (JacksonException exception) {

@@ -20,6 +20,10 @@ public record ClusterSettings(
         return new ClusterSettings(nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, roundTrip);
     }
 
+    public ClusterSettings withCpusPerNode(int count) {
+        return new ClusterSettings(nodeCount, basePort, schemaFile, count, shardCount, partitionCount, zoneRoundTrip);
+    }
+
     public ClusterSettings withShardCount(int count) {
         return new ClusterSettings(nodeCount, basePort, schemaFile, cpusPerNode, count, partitionCount, zoneRoundTrip);
     }

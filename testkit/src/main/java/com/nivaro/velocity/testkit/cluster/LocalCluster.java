@@ -3,11 +3,13 @@ package com.nivaro.velocity.testkit.cluster;
 import com.nivaro.velocity.testkit.lab.LabOptions;
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
+import com.nivaro.velocity.testkit.load.LoadOptions;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
 import com.nivaro.velocity.testkit.os.Directories;
 import com.nivaro.velocity.testkit.os.Polling;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -15,6 +17,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.stream.Collectors;
@@ -60,21 +63,21 @@ public final class LocalCluster {
 
     /** Stops the nodes and the zone lab, and keeps the data. */
     public void stopCluster() {
-        ClusterState state = getState();
-        files.runLocked(() -> {
-            stopProcesses(getState());
-            // Without markers, the replicas verify each other at the next start, which starts all of them.
-            state.nodes().forEach(node -> deleteMarker(node.id()));
-        });
+        files.checkExists();
+        files.runLocked(this::stopNodesAndLab);
     }
 
-    /** Kills the nodes, stops the zone lab and deletes the cluster's directory. */
-    public void deleteCluster() {
-        if (files.hasState()) {
-            killAllNodes();
-            stopCluster();
+    /** Kills the nodes, stops the zone lab and deletes the cluster's directory, if it exists. */
+    public synchronized void deleteCluster() {
+        if (Files.exists(files.directory())) {
+            files.runLocked(() -> {
+                if (files.hasState()) {
+                    killAllNodes();
+                    stopNodesAndLab();
+                }
+                Directories.deleteTree(files.directory());
+            });
         }
-        Directories.deleteTree(files.directory());
     }
 
     /** Starts the node unless it is running. Does not wait until it serves. */
@@ -125,7 +128,7 @@ public final class LocalCluster {
 
     /** Deletes the tmpfs marker of a node that is not running, as a reboot of its machine would. */
     public void deleteMarker(int nodeId) {
-        String name = "velocity-%s-%d"
+        String name = "velocity-%s-%d.marker"
                 .formatted(getState().plan().clusterId(), getStoppedNode(nodeId).id());
         Directories.deleteTree(Path.of("/dev/shm", name));
     }
@@ -193,6 +196,13 @@ public final class LocalCluster {
                 : lab.createClientThreadFactory(zone);
     }
 
+    /** Returns the options of a load run that sends from every zone. */
+    public LoadOptions createLoadOptions(PrintStream progress) {
+        Map<String, ThreadFactory> threadFactoryByZone = new TreeMap<>();
+        getZones().forEach(zone -> threadFactoryByZone.put(zone, getThreadFactory(zone)));
+        return new LoadOptions(getServers(), threadFactoryByZone, progress);
+    }
+
     public ZoneLab getLab() {
         ZoneLab lab = getState().lab();
         if (lab == null) {
@@ -250,6 +260,12 @@ public final class LocalCluster {
         command.addAll(installation.createNodeCommand(node.getConfigFile()));
         logOffsetsByNodeId.put(nodeId, node.getLogFile().toFile().length());
         files.writeState(state.withPid(nodeId, DetachedProcess.startProcess(command, node.getLogFile())));
+    }
+
+    private void stopNodesAndLab() {
+        stopProcesses(getState());
+        // Without markers, the replicas verify each other at the next start, which starts all of them.
+        getNodes().forEach(node -> deleteMarker(node.id()));
     }
 
     private static void stopProcesses(ClusterState state) {

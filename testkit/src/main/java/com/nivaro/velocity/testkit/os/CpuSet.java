@@ -11,7 +11,7 @@ public record CpuSet(List<Integer> cpus) {
 
     /** Returns the CPUs that this process may run on. */
     public static CpuSet getAllowedCpus() {
-        return parseList(new DetachedProcess(ProcessHandle.current().pid(), "").readStatusField("Cpus_allowed_list"));
+        return parseList(DetachedProcess.getCurrentProcess().readStatusField("Cpus_allowed_list"));
     }
 
     /** Parses the kernel's list format, such as {@code 0-3,8}. */

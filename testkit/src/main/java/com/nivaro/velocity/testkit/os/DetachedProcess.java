@@ -27,6 +27,10 @@ public record DetachedProcess(long pid, String identifyingText) {
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
     private static final int LOG_TAIL_BYTES = 2000;
 
+    public static DetachedProcess getCurrentProcess() {
+        return new DetachedProcess(ProcessHandle.current().pid(), "");
+    }
+
     /** Starts {@code command} in a new session, appends its output to {@code logFile}, and returns its pid. */
     public static long startProcess(List<String> command, Path logFile) {
         List<String> detachedCommand = new ArrayList<>(List.of("setsid"));

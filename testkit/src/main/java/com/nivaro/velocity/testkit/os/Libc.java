@@ -38,6 +38,7 @@ public final class Libc {
     private static final MemorySegment PRCTL = findFunction("prctl");
     private static final MemorySegment SETNS = findFunction("setns");
     private static final MemorySegment KILL = findFunction("kill");
+    private static final MemorySegment SCHED_SETAFFINITY = findFunction("sched_setaffinity");
 
     private Libc() {}
 
@@ -78,6 +79,11 @@ public final class Libc {
 
     public static int kill(long pid, int signal) {
         return callFunction(DOWNCALL, KILL, pid, signal, 0);
+    }
+
+    /** Pins the calling thread. */
+    public static int setAffinity(MemorySegment cpuMask) {
+        return callFunction(DOWNCALL, SCHED_SETAFFINITY, 0, cpuMask.byteSize(), cpuMask.address());
     }
 
     private static MemorySegment findFunction(String name) {

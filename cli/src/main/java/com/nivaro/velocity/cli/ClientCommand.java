@@ -1,0 +1,47 @@
+package com.nivaro.velocity.cli;
+
+import com.nivaro.velocity.client.VelocityClient;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.dataformat.yaml.YAMLWriteFeature;
+
+/** A command that sends requests through a {@link VelocityClient} and prints one result. */
+abstract class ClientCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "Of a request with its retries (default: 10s).")
+    private Duration timeout = Duration.ofSeconds(10);
+
+    /** A result as the HTTP API gives it, and as text for a person. */
+    record Output(String json, String text) {
+        Output(String json) {
+            this(
+                    json,
+                    YAMLMapper.builder()
+                            .disable(YAMLWriteFeature.WRITE_DOC_START_MARKER)
+                            .enable(YAMLWriteFeature.MINIMIZE_QUOTES)
+                            .build()
+                            .writeValueAsString(JsonMapper.shared().readTree(json)));
+        }
+    }
+
+    abstract Output sendRequests(VelocityClient client);
+
+    @Override
+    public final Integer call() {
+        try (VelocityClient client = VelocityClient.builder()
+                .servers(cluster.getServers())
+                .timeout(timeout)
+                .connect()) {
+            Output output = sendRequests(client);
+            System.out.print(cluster.isJson() ? output.json() + "\n" : output.text());
+        }
+        return ExitCode.OK;
+    }
+}

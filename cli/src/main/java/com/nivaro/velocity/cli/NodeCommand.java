@@ -1,0 +1,29 @@
+package com.nivaro.velocity.cli;
+
+import com.nivaro.velocity.client.VelocityClient;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** {@code velocity node}. */
+@Command(name = "node", description = "Operate on one node.", subcommands = NodeCommand.AcceptDataLossCommand.class)
+final class NodeCommand {
+    @Command(
+            name = "accept-data-loss",
+            description = "Let a node vote without proof that its disk is current. Acknowledged writes can be lost,"
+                    + " and a refund can then be approved again. Use it only when `status` names it.")
+    static final class AcceptDataLossCommand extends ClientCommand {
+        @Parameters(paramLabel = "NODE_ID")
+        private int nodeId;
+
+        @Override
+        Output sendRequests(VelocityClient client) {
+            client.acceptDataLoss(nodeId);
+            return new Output(JsonNodeFactory.instance
+                    .objectNode()
+                    .put("status", "accepted")
+                    .put("node_id", nodeId)
+                    .toString());
+        }
+    }
+}

@@ -1,0 +1,48 @@
+package com.nivaro.velocity.testkit.cluster;
+
+import com.nivaro.velocity.testkit.lab.LabUnavailableException;
+import com.nivaro.velocity.testkit.lab.ZoneLab;
+import java.math.BigDecimal;
+import java.nio.file.Path;
+import java.util.UUID;
+
+/** A local cluster that is deleted on close, or when the JVM shuts down. */
+public final class TemporaryCluster implements AutoCloseable {
+    private final LocalCluster cluster;
+    private String loopbackReason = "";
+
+    /** Names a new directory under {@code parentDirectory}. */
+    public TemporaryCluster(Path parentDirectory) {
+        cluster = new LocalCluster(parentDirectory.resolve(
+                "velocity-" + UUID.randomUUID().toString().substring(0, 8)));
+        Runtime.getRuntime().addShutdownHook(new Thread(cluster::deleteCluster, "delete-cluster"));
+    }
+
+    /** Starts the cluster: on loopback if {@code settings} asks for a zone lab and none can be started. */
+    public LocalCluster startCluster(ClusterSettings settings) {
+        try {
+            cluster.startCluster(settings);
+        } catch (LabUnavailableException exception) {
+            loopbackReason = " (%s)".formatted(exception.getMessage());
+            cluster.startCluster(settings.withZoneRoundTrip(null));
+        }
+        return cluster;
+    }
+
+    public String describeNetwork() {
+        ZoneLab lab = cluster.getState().lab();
+        if (lab == null) {
+            return "loopback, with no latency between zones" + loopbackReason;
+        }
+        String roundTripMillis = BigDecimal.valueOf(lab.roundTripMicros(), 3)
+                .stripTrailingZeros()
+                .toPlainString();
+        return "a network namespace per zone, %s ms round trip (%s)"
+                .formatted(roundTripMillis, lab.usesTun() ? "TUN delay line" : "veth and netem");
+    }
+
+    @Override
+    public void close() {
+        cluster.deleteCluster();
+    }
+}
