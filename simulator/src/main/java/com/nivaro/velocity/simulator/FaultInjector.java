@@ -1,0 +1,235 @@
+package com.nivaro.velocity.simulator;
+
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+
+import com.nivaro.velocity.simulator.cluster.Network;
+import com.nivaro.velocity.simulator.cluster.Scheduler;
+import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.HistoryChecker;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/**
+ * Starts random faults, which overlap and each end by themselves. The only limit is that of the product's promise: a
+ * disk is lost or rolled back only while no other disk awaits repair.
+ */
+final class FaultInjector {
+    private static final long DAY_MILLIS = 86_400_000;
+
+    /** A run uses a random subset, so that some runs concentrate on a few kinds. */
+    private enum Fault {
+        KILL,
+        REBOOT,
+        KILL_ALL,
+        POWER_LOSS_ON_ALL,
+        PLANNED_RESTART,
+        DISK_LOSS,
+        DISK_LOSS_BESIDE_LAGGING_REPLICA,
+        PAUSE,
+        ISOLATION,
+        ONE_WAY_CUT,
+        SINGLE_LINK_CUT,
+        SLOW_LINK,
+        CONNECTION_RESET,
+        DISORDER,
+        SLOW_DISK,
+        FULL_DISK,
+        WRONG_CLOCK,
+        CHECKPOINT
+    }
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final Network network;
+    private final SplittableRandom random;
+    private final Consumer<String> trace;
+    private final List<Fault> enabledFaults = new ArrayList<>();
+    private final SimulatedNode wrongClockNode;
+    private boolean hadSlowClock;
+    private boolean isStopped;
+
+    FaultInjector(SimulatedCluster cluster, SplittableRandom random, Consumer<String> trace) {
+        this.cluster = cluster;
+        this.random = random;
+        this.trace = trace;
+        scheduler = cluster.getScheduler();
+        network = cluster.getNetwork();
+        double share = random.nextDouble(0.2, 1);
+        while (enabledFaults.isEmpty()) {
+            Arrays.stream(Fault.values())
+                    .filter(_ -> random.nextDouble() < share)
+                    .forEach(enabledFaults::add);
+        }
+        wrongClockNode = pickNode();
+        long maxErrorMillis = HistoryChecker.MAX_CLOCK_ERROR_MILLIS;
+        cluster.getNodes().forEach(node -> node.setClockOffsetMillis(random.nextLong(-maxErrorMillis, maxErrorMillis)));
+    }
+
+    boolean hadSlowClock() {
+        return hadSlowClock;
+    }
+
+    void injectFault() {
+        if (isStopped) {
+            return;
+        }
+        Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
+        SimulatedNode node = random.nextBoolean()
+                ? pickNode()
+                : cluster.findOwner(random.nextInt(cluster.getLayout().getPartitionCount()));
+        int nodeId = node.getId();
+        int peerId = SimulatedCluster.listPeerIds(nodeId).get(random.nextInt(2));
+        long durationNanos = random.nextLong((random.nextInt(3) == 0 ? 40 : 900) * MILLISECOND);
+        trace.accept("%s node=%d peer=%d for %d ms".formatted(fault, nodeId, peerId, durationNanos / MILLISECOND));
+        cluster.countEvent("faults");
+        if (random.nextInt(3) == 0) {
+            pickNode().getDisk().takeBackup();
+        }
+        Runnable undo = startFault(fault, node, peerId);
+        scheduleUnlessStopped(durationNanos, undo);
+    }
+
+    /** Ends every fault but a wrong clock, and starts every node. */
+    void stop() {
+        isStopped = true;
+        network.setDisorderProbability(0);
+        for (SimulatedNode node : cluster.getNodes()) {
+            network.healNode(node.getId());
+            node.getDisk().setExtraSyncNanos(0);
+            node.setFullDisk(false);
+            node.setPaused(false);
+            node.start();
+        }
+    }
+
+    /** Starts {@code fault} and returns the action that ends it. */
+    private Runnable startFault(Fault fault, SimulatedNode node, int peerId) {
+        int nodeId = node.getId();
+        return switch (fault) {
+            case KILL -> stopNodes(List.of(node), SimulatedNode::kill);
+            case REBOOT -> stopNodes(List.of(node), SimulatedNode::cutPower);
+            case KILL_ALL -> stopNodes(cluster.getNodes(), SimulatedNode::kill);
+            case POWER_LOSS_ON_ALL -> stopNodes(cluster.getNodes(), SimulatedNode::cutPower);
+            case PLANNED_RESTART -> {
+                node.beginShutdown();
+                // Not cancelled with the other faults, or the node would never campaign again.
+                scheduler.schedule(random.nextLong(30 * MILLISECOND), () -> {
+                    node.kill();
+                    node.start();
+                });
+                yield () -> {};
+            }
+            case DISK_LOSS -> stopNodes(List.of(node), this::loseDisk);
+            case DISK_LOSS_BESIDE_LAGGING_REPLICA -> loseDiskBesideLaggingReplica(node, cluster.getNode(peerId));
+            case PAUSE -> {
+                node.setPaused(true);
+                yield () -> node.setPaused(false);
+            }
+            case ISOLATION -> {
+                network.isolateNode(nodeId);
+                yield () -> network.healNode(nodeId);
+            }
+            case ONE_WAY_CUT -> {
+                boolean isInbound = random.nextBoolean();
+                for (int otherId : random.nextBoolean() ? List.of(peerId) : SimulatedCluster.listPeerIds(nodeId)) {
+                    network.cutLink(isInbound ? otherId : nodeId, isInbound ? nodeId : otherId);
+                }
+                yield () -> network.healNode(nodeId);
+            }
+            case SINGLE_LINK_CUT -> {
+                network.cutLink(nodeId, peerId);
+                network.cutLink(peerId, nodeId);
+                yield () -> network.healNode(nodeId);
+            }
+            case SLOW_LINK -> {
+                network.delayLink(nodeId, peerId, random.nextLong(MILLISECOND << random.nextInt(4, 11)));
+                yield () -> network.healLink(nodeId, peerId);
+            }
+            case CONNECTION_RESET -> {
+                SimulatedCluster.listPeerIds(nodeId)
+                        .subList(random.nextInt(2), 2)
+                        .forEach(node::resetConnection);
+                yield () -> {};
+            }
+            case DISORDER -> {
+                network.setDisorderProbability(random.nextDouble(0.3));
+                yield () -> network.setDisorderProbability(0);
+            }
+            case SLOW_DISK -> {
+                node.getDisk().setExtraSyncNanos(random.nextLong(MILLISECOND << random.nextInt(4, 11)));
+                yield () -> node.getDisk().setExtraSyncNanos(0);
+            }
+            case FULL_DISK -> {
+                node.setFullDisk(true);
+                yield () -> node.setFullDisk(false);
+            }
+            case WRONG_CLOCK -> {
+                boolean isSlow = random.nextBoolean();
+                hadSlowClock |= isSlow;
+                wrongClockNode.setClockOffsetMillis(isSlow ? -DAY_MILLIS : DAY_MILLIS);
+                yield () -> {};
+            }
+            case CHECKPOINT -> {
+                node.requestCheckpoints();
+                yield () -> {};
+            }
+        };
+    }
+
+    private Runnable stopNodes(List<SimulatedNode> nodes, Consumer<SimulatedNode> stopAction) {
+        nodes.forEach(stopAction);
+        return () -> nodes.forEach(node -> scheduleUnlessStopped(random.nextLong(20 * MILLISECOND), node::start));
+    }
+
+    private void loseDisk(SimulatedNode node) {
+        node.kill();
+        if (random.nextBoolean()) {
+            node.getDisk().dropMarker();
+        }
+        if (SimulatedCluster.listPeerIds(node.getId()).stream()
+                .noneMatch(peerId -> cluster.getNode(peerId).getDisk().isAwaitingRepair())) {
+            boolean isWiped = random.nextBoolean();
+            trace.accept("node=%d %s".formatted(node.getId(), isWiped ? "is wiped" : "is restored from a backup"));
+            cluster.countEvent(isWiped ? "wiped_disks" : "restored_disks");
+            if (isWiped) {
+                node.getDisk().wipe();
+            } else {
+                node.getDisk().restoreBackup();
+            }
+        }
+    }
+
+    /** The case that verification exists for: only the unreachable {@code holder} still has the latest entries. */
+    private Runnable loseDiskBesideLaggingReplica(SimulatedNode holder, SimulatedNode victim) {
+        int laggingId = SimulatedCluster.listPeerIds(holder.getId()).stream()
+                .filter(id -> id != victim.getId())
+                .findFirst()
+                .orElseThrow();
+        victim.getDisk().takeBackup();
+        network.isolateNode(laggingId);
+        scheduleUnlessStopped(random.nextLong(150 * MILLISECOND), () -> {
+            network.healNode(laggingId);
+            network.isolateNode(holder.getId());
+            loseDisk(victim);
+            victim.start();
+            scheduleUnlessStopped(random.nextLong(900 * MILLISECOND), () -> network.healNode(holder.getId()));
+        });
+        return () -> {};
+    }
+
+    private void scheduleUnlessStopped(long delayNanos, Runnable action) {
+        scheduler.schedule(delayNanos, () -> {
+            if (!isStopped) {
+                action.run();
+            }
+        });
+    }
+
+    private SimulatedNode pickNode() {
+        return cluster.getNode(1 + random.nextInt(SimulatedCluster.NODE_COUNT));
+    }
+}

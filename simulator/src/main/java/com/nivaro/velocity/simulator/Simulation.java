@@ -1,0 +1,134 @@
+package com.nivaro.velocity.simulator;
+
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+
+import com.nivaro.velocity.simulator.cluster.ClusterSettings;
+import com.nivaro.velocity.simulator.cluster.Scheduler;
+import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.Exchange;
+import com.nivaro.velocity.simulator.history.HistoryChecker;
+import com.nivaro.velocity.simulator.history.Invariant;
+import com.nivaro.velocity.simulator.history.InvariantViolation;
+import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.Read;
+import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Response;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** One run: a cluster, its clients and their history. A seed determines all of it. */
+final class Simulation implements AutoCloseable {
+    private static final long LIVENESS_TIMEOUT_NANOS = 10_000 * MILLISECOND;
+
+    final SimulatedClients clients;
+    final SimulatedCluster cluster;
+    final Scheduler scheduler;
+    final Workload workload;
+
+    private final SplittableRandom random;
+
+    /** What a run that passed has done. Equal seeds give equal results. */
+    record Result(Map<String, Long> eventCounts, List<Exchange> exchanges) {}
+
+    Simulation(ClusterSettings settings, SplittableRandom random) {
+        this.random = random;
+        clients = new SimulatedClients(settings, random.split());
+        cluster = clients.getCluster();
+        scheduler = cluster.getScheduler();
+        workload = new Workload(clients, random.split());
+    }
+
+    /**
+     * Runs random traffic and faults on a random cluster, then checks everything.
+     *
+     * @param trace gets a line for each fault, and after a failure for each exchange
+     * @throws InvariantViolation if the run fails
+     */
+    static Result runSeed(long seed, Consumer<String> trace) {
+        SplittableRandom random = new SplittableRandom(seed);
+        ClusterSettings settings = ClusterSettings.createRandom(random);
+        trace.accept(settings.toString());
+        try (Simulation simulation = new Simulation(settings, random)) {
+            return simulation.runWithFaults(trace);
+        } catch (InvariantViolation violation) {
+            throw violation;
+        } catch (RuntimeException exception) {
+            throw new InvariantViolation(Invariant.NO_CRASH, exception.toString(), exception);
+        }
+    }
+
+    /** Runs until {@code condition} holds, and fails the run if that takes too long. */
+    void waitUntil(String description, BooleanSupplier condition) {
+        Invariant.LIVENESS.check(scheduler.runUntil(condition, LIVENESS_TIMEOUT_NANOS), "timeout until " + description);
+    }
+
+    /** Lets every write reach a definite outcome, reads every event and key, and checks the whole history. */
+    void auditHistory(boolean mayTimeLag) {
+        waitUntil("every write has a definite outcome", clients::isIdle);
+        waitUntil("every node serves", cluster::isServing);
+        Set<Read> keyReads = new LinkedHashSet<>();
+        for (Append append : clients.getSubmittedAppends()) {
+            Read read = new ReadEvent(append.id(), append.card(), Bounds.LINEARIZABLE);
+            clients.execute(read, clients.pickNodeId(), _ -> {});
+            keyReads.add(new ReadAggregates(false, append.card(), Bounds.LINEARIZABLE));
+            keyReads.add(new ReadAggregates(true, append.merchant(), Bounds.LINEARIZABLE));
+        }
+        for (SimulatedNode node : cluster.getNodes()) {
+            keyReads.forEach(read -> clients.execute(read, node.getId(), _ -> {}));
+        }
+        waitUntil("every node answers the final reads", clients::isIdle);
+        HistoryChecker.checkHistory(clients.getHistory().getExchanges(), clients.getSubmittedAppends(), mayTimeLag);
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+
+    private Result runWithFaults(Consumer<String> trace) {
+        FaultInjector faults = new FaultInjector(
+                cluster, random.split(), line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line));
+        cluster.getNodes().forEach(node -> scheduler.schedule(random.nextLong(20 * MILLISECOND), node::start));
+        // A few long runs with rare faults reach what needs a lasting owner, such as the comparison of digests.
+        boolean isLong = random.nextInt(50) == 0;
+        long durationNanos = (isLong ? 14_000 : 2_500) * MILLISECOND;
+        clients.setDelayProbability(0.03);
+        workload.scheduleOperations(100, durationNanos);
+        for (int count = isLong ? 2 : 2 + random.nextInt(14); count > 0; count--) {
+            // A burst around each fault makes sure that it hits requests in every stage.
+            long burstNanos = random.nextLong(random.nextInt(30) == 0 ? 40 * MILLISECOND : durationNanos);
+            scheduler.schedule(burstNanos, () -> {
+                workload.scheduleOperations(8, 8 * MILLISECOND);
+                scheduler.schedule(random.nextLong(8 * MILLISECOND), faults::injectFault);
+            });
+        }
+        List<Exchange> exchanges = clients.getHistory().getExchanges();
+        try {
+            scheduler.runFor(durationNanos + 50 * MILLISECOND);
+            trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: faults end");
+            faults.stop();
+            clients.setDelayProbability(0);
+            auditHistory(faults.hadSlowClock());
+        } catch (RuntimeException exception) {
+            exchanges.forEach(exchange -> trace.accept(exchange.toString()));
+            throw exception;
+        }
+        Map<String, Long> counts = new TreeMap<>(cluster.getEventCounts());
+        counts.put(
+                "answers",
+                exchanges.stream()
+                        .filter(exchange -> exchange.response() instanceof Response.Answer)
+                        .count());
+        counts.put("ownerships", (long) clients.getHistory().getOwnershipCount());
+        return new Result(counts, exchanges);
+    }
+}

@@ -1,0 +1,113 @@
+package com.nivaro.velocity.simulator;
+
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.simulator.cluster.Scheduler;
+import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
+import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.Read;
+import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response.Appended;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+
+/** Random traffic on few keys, so that operations contend: charges, retries, conflicts, racing refunds and reads. */
+final class Workload {
+    private static final int CARD_COUNT = 8;
+    private static final int MERCHANT_COUNT = 4;
+    private static final long READ_TIMEOUT_MILLIS = 150;
+
+    private final SimulatedClients clients;
+    private final Scheduler scheduler;
+    private final SplittableRandom random;
+    private final List<Append> charges = new ArrayList<>();
+    private final List<Refund> refunds = new ArrayList<>();
+    private int nextIdentity;
+
+    Workload(SimulatedClients clients, SplittableRandom random) {
+        this.clients = clients;
+        this.random = random;
+        scheduler = clients.getCluster().getScheduler();
+    }
+
+    /** Schedules {@code count} operations at random instants within {@code durationNanos}. */
+    void scheduleOperations(int count, long durationNanos) {
+        for (int index = 0; index < count; index++) {
+            scheduler.schedule(random.nextLong(durationNanos), this::startOperation);
+        }
+    }
+
+    /** Returns a new charge whose time the owner assigns. */
+    Append createCharge(String card, String merchant, long amount) {
+        return new Append(nextIdentity++, card, merchant, amount, Append.NO_TIME);
+    }
+
+    Refund createRefund(Append charge, long amount) {
+        return new Refund(nextIdentity++, charge.card(), charge.id(), amount);
+    }
+
+    private void startOperation() {
+        int choice = charges.isEmpty() ? 0 : random.nextInt(100);
+        if (choice < 35) {
+            appendCharge(createRandomCharge());
+        } else if (choice < 42) {
+            Append charge = pickRecent(charges);
+            long amount = charge.amount() + random.nextInt(2);
+            appendCharge(new Append(charge.id(), charge.card(), charge.merchant(), amount, charge.time()));
+        } else if (choice < 52) {
+            Append charge = pickRecent(charges);
+            for (int count = 1 + random.nextInt(2); count > 0; count--) {
+                refunds.add(createRefund(charge, 1 + random.nextLong(charge.amount())));
+                clients.executeRefund(refunds.getLast(), _ -> {});
+            }
+        } else if (choice < 58 && !refunds.isEmpty()) {
+            Refund refund = pickRecent(refunds);
+            Append charge = pickRecent(charges);
+            Refund conflicting = new Refund(refund.idempotencyKey(), charge.card(), charge.id(), refund.amount());
+            clients.executeRefund(random.nextBoolean() ? refund : conflicting, _ -> {});
+        } else {
+            readBack(pickRecent(charges), List.of());
+        }
+    }
+
+    private Append createRandomCharge() {
+        long nowMillis = Scheduler.toWallMillis(scheduler.getNowNanos());
+        long time = switch (random.nextInt(40)) {
+            case 0 -> nowMillis + SimulatedCluster.LONG_WINDOW_MILLIS;
+            case 1, 2, 3, 4, 5, 6, 7, 8, 9, 10 -> Append.NO_TIME;
+            default -> nowMillis + random.nextLong(-900, 200);
+        };
+        String card = "400000000000000" + random.nextInt(CARD_COUNT);
+        String merchant = "merchant-" + random.nextInt(MERCHANT_COUNT);
+        charges.add(new Append(nextIdentity++, card, merchant, 1 + random.nextInt(10_000), time));
+        return charges.getLast();
+    }
+
+    private void appendCharge(Append charge) {
+        clients.executeWrite(charge, response -> {
+            if (response instanceof Appended answer && random.nextBoolean()) {
+                readBack(charge, random.nextBoolean() ? List.of(answer.position()) : List.of());
+            }
+        });
+    }
+
+    private void readBack(Append charge, List<Position> minPositions) {
+        long maxStalenessMillis = random.nextBoolean() ? 0 : 1 + random.nextLong(1L << random.nextInt(2, 12));
+        Bounds bounds = new Bounds(maxStalenessMillis, minPositions);
+        Read read = switch (random.nextInt(5)) {
+            case 0, 1 -> new ReadAggregates(false, charge.card(), bounds);
+            case 2, 3 -> new ReadAggregates(true, charge.merchant(), bounds);
+            default -> new ReadEvent(charge.id(), charge.card(), bounds);
+        };
+        clients.sendAttempt(read, clients.pickNodeId(), READ_TIMEOUT_MILLIS, _ -> {});
+    }
+
+    /** Picks one of the last few elements in most cases, and any element otherwise. */
+    private <T> T pickRecent(List<T> elements) {
+        int range = random.nextInt(4) == 0 ? elements.size() : Math.min(elements.size(), 4);
+        return elements.get(elements.size() - 1 - random.nextInt(range));
+    }
+}

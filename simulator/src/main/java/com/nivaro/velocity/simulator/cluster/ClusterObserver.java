@@ -1,0 +1,15 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.raft.LogEntry;
+
+/** What the cluster reveals to clients and checkers, each at the instant that it happens. */
+public interface ClusterObserver {
+    /** Receives a response frame without its length prefix. */
+    void onResponse(ByteReader frame);
+
+    void onEntryDurable(int nodeId, int partition, LogEntry entry);
+
+    void onOwnerChanged(PartitionOwner owner);
+}

@@ -1,0 +1,47 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+
+import com.nivaro.velocity.engine.EngineOptions;
+import com.nivaro.velocity.raft.RaftOptions;
+import java.util.SplittableRandom;
+
+/**
+ * The shape and limits of a simulated cluster of three nodes.
+ *
+ * @param maxShardCount each start of a node picks from 1 to this many shards
+ * @param retainedEntryCount how many entries before its checkpoint a log keeps for a lagging peer
+ */
+public record ClusterSettings(
+        int partitionCount,
+        int maxShardCount,
+        int retainedEntryCount,
+        RaftOptions raftOptions,
+        EngineOptions engineOptions) {
+    /** Production limits, with one partition preferring each node. */
+    public static final ClusterSettings DEFAULTS =
+            new ClusterSettings(3, 1, Integer.MAX_VALUE, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS);
+
+    /** Picks limits that are often tiny, so that a short run reaches storage reads, flow control and transfers. */
+    public static ClusterSettings createRandom(SplittableRandom random) {
+        RaftOptions raftOptions =
+                RaftOptions.DEFAULTS.withPreferredOwnerDelayNanos(pickValue(random, 100, 400, 3000) * MILLISECOND);
+        if (random.nextInt(4) > 0) {
+            raftOptions = raftOptions.withSizeLimits(new RaftOptions.SizeLimits(
+                    pickValue(random, 1, 200, 4000),
+                    pickValue(random, 300, 2000, 100_000),
+                    pickValue(random, 1, 300, 100_000),
+                    pickValue(random, 0, 1000, 100_000),
+                    pickValue(random, 500, 100_000)));
+        }
+        EngineOptions engineOptions = EngineOptions.DEFAULTS
+                .withCheckpointIntervalNanos(pickValue(random, 60, 250, 1000, 60_000) * MILLISECOND)
+                .withMaxPendingRequests(pickValue(random, 8, 1000, 1000));
+        return new ClusterSettings(
+                pickValue(random, 1, 2, 3, 4), 2, pickValue(random, 0, 5, 10_000), raftOptions, engineOptions);
+    }
+
+    private static int pickValue(SplittableRandom random, int... values) {
+        return values[random.nextInt(values.length)];
+    }
+}

@@ -1,0 +1,123 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+
+import java.util.Arrays;
+import java.util.SplittableRandom;
+
+/** The one-way links between nodes. A healthy link is ordered and takes about a millisecond. */
+public final class Network {
+    private static final int NODE_ID_LIMIT = SimulatedCluster.NODE_COUNT + 1;
+
+    /** One direction between two nodes. */
+    private static final class Link {
+        boolean isCut;
+        boolean isWritable = true;
+        long extraDelayNanos;
+        long lastArrivalNanos;
+    }
+
+    private final SimulatedCluster cluster;
+    private final SplittableRandom random;
+    private final Link[] links = new Link[NODE_ID_LIMIT * NODE_ID_LIMIT];
+    private double disorderProbability;
+
+    Network(SimulatedCluster cluster, SplittableRandom random) {
+        this.cluster = cluster;
+        this.random = random;
+        Arrays.setAll(links, _ -> new Link());
+    }
+
+    /** Loses everything from one node to another. The sender notices in half of the cases. */
+    public void cutLink(int fromNodeId, int toNodeId) {
+        Link link = getLink(fromNodeId, toNodeId);
+        link.isCut = true;
+        link.isWritable = random.nextBoolean();
+    }
+
+    /** Holds back what one node sends to another, in order. */
+    public void delayLink(int fromNodeId, int toNodeId, long delayNanos) {
+        getLink(fromNodeId, toNodeId).extraDelayNanos = delayNanos;
+    }
+
+    public void healLink(int fromNodeId, int toNodeId) {
+        Link link = getLink(fromNodeId, toNodeId);
+        link.isCut = false;
+        link.isWritable = true;
+        link.extraDelayNanos = 0;
+        link.lastArrivalNanos = 0;
+    }
+
+    public void isolateNode(int nodeId) {
+        for (int peerId : SimulatedCluster.listPeerIds(nodeId)) {
+            cutLink(nodeId, peerId);
+            cutLink(peerId, nodeId);
+        }
+    }
+
+    public void healNode(int nodeId) {
+        for (int peerId : SimulatedCluster.listPeerIds(nodeId)) {
+            healLink(nodeId, peerId);
+            healLink(peerId, nodeId);
+        }
+    }
+
+    /** Sets the probability with which each frame is lost, and likewise duplicated, and likewise delayed. */
+    public void setDisorderProbability(double probability) {
+        disorderProbability = probability;
+    }
+
+    /** Returns whether both directions between two nodes work. */
+    boolean isConnected(int nodeId, int peerId) {
+        return !getLink(nodeId, peerId).isCut && !getLink(peerId, nodeId).isCut;
+    }
+
+    boolean isWritable(int fromNodeId, int toNodeId) {
+        return getLink(fromNodeId, toNodeId).isWritable
+                && cluster.getNode(toNodeId).isRunning();
+    }
+
+    /** Sends whole frames to whichever process runs on {@code toNodeId} when they arrive. */
+    void sendFrames(int fromNodeId, int toNodeId, int shardIndex, byte[] frames) {
+        Link link = getLink(fromNodeId, toNodeId);
+        if (link.isCut) {
+            return;
+        }
+        long nowNanos = cluster.getScheduler().getNowNanos();
+        long latencyNanos = link.extraDelayNanos + random.nextLong(900_000, 1_200_000);
+        link.lastArrivalNanos = Math.max(link.lastArrivalNanos, nowNanos + latencyNanos);
+        long delayNanos = link.lastArrivalNanos - nowNanos;
+        if (disorderProbability == 0) {
+            deliverFrames(delayNanos, toNodeId, shardIndex, frames);
+            return;
+        }
+        SimulatedShard.forEachFrame(frames, frame -> {
+            int start = frame.getOffset() - Integer.BYTES;
+            byte[] copy = Arrays.copyOfRange(frames, start, frame.getOffset() + frame.getRemaining());
+            if (!isDisordered()) {
+                deliverFrames(delayNanos + (isDisordered() ? pickDelayNanos() : 0), toNodeId, shardIndex, copy);
+            }
+            if (isDisordered()) {
+                deliverFrames(delayNanos + pickDelayNanos(), toNodeId, shardIndex, copy);
+            }
+        });
+    }
+
+    private void deliverFrames(long delayNanos, int nodeId, int shardIndex, byte[] frames) {
+        cluster.getScheduler()
+                .schedule(delayNanos, () -> cluster.getNode(nodeId).receiveFrames(shardIndex, frames));
+    }
+
+    private boolean isDisordered() {
+        return random.nextDouble() < disorderProbability;
+    }
+
+    /** Returns up to a second, spread over orders of magnitude, so that a frame can outlive its sender's restart. */
+    private long pickDelayNanos() {
+        return random.nextLong(MILLISECOND << random.nextInt(11));
+    }
+
+    private Link getLink(int fromNodeId, int toNodeId) {
+        return links[fromNodeId * NODE_ID_LIMIT + toNodeId];
+    }
+}

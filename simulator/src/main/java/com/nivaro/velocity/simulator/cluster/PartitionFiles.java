@@ -1,0 +1,81 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.raft.RecoveredLog;
+import java.util.ArrayList;
+import java.util.List;
+
+/** What is durable of one replica. */
+final class PartitionFiles {
+    StoredCheckpoint checkpoint = StoredCheckpoint.EMPTY;
+
+    /** Whether writes may be missing. It holds until the replica has recorded that in its hard state. */
+    boolean isDamaged = true;
+
+    private final List<LogEntry> entries = new ArrayList<>();
+    private long firstIndex = 1;
+    private byte[] hardState = new byte[0];
+
+    PartitionFiles copy() {
+        PartitionFiles copy = new PartitionFiles();
+        copy.checkpoint = checkpoint;
+        copy.isDamaged = isDamaged;
+        copy.entries.addAll(entries);
+        copy.firstIndex = firstIndex;
+        copy.hardState = hardState;
+        return copy;
+    }
+
+    void saveHardState(byte[] bytes) {
+        hardState = bytes;
+        isDamaged = false;
+    }
+
+    void appendEntry(LogEntry entry) {
+        if (entry.index() > getEndIndex()) {
+            throw new IllegalStateException(
+                    "entry index=%d leaves a gap after index=%d".formatted(entry.index(), getEndIndex() - 1));
+        }
+        firstIndex = Math.min(firstIndex, entry.index());
+        entries.subList((int) (entry.index() - firstIndex), entries.size()).clear();
+        entries.add(entry);
+    }
+
+    void resetLog(long index) {
+        entries.clear();
+        firstIndex = index + 1;
+    }
+
+    void deleteEntriesThrough(long index) {
+        int count = Math.clamp(index + 1 - firstIndex, 0, entries.size());
+        entries.subList(0, count).clear();
+        firstIndex += count;
+    }
+
+    List<LogEntry> readEntries(long index, long maxBytes) {
+        List<LogEntry> result = new ArrayList<>();
+        long byteCount = 0;
+        for (long next = index; next >= firstIndex && next < getEndIndex(); next++) {
+            LogEntry entry = entries.get((int) (next - firstIndex));
+            byteCount += entry.payload().length;
+            if (byteCount > maxBytes && next > index) {
+                break;
+            }
+            result.add(entry);
+        }
+        return result;
+    }
+
+    RecoveredLog recoverLog(boolean isMarkedVerified) {
+        RecoveredLog.Condition condition =
+                isMarkedVerified ? RecoveredLog.Condition.VERIFIED : RecoveredLog.Condition.UNVERIFIED;
+        return new RecoveredLog(
+                hardState,
+                readEntries(checkpoint.point().index() + 1, Long.MAX_VALUE),
+                isDamaged ? RecoveredLog.Condition.LOST : condition);
+    }
+
+    private long getEndIndex() {
+        return firstIndex + entries.size();
+    }
+}

@@ -1,0 +1,152 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+
+/** One machine: its disk, its wall clock and, while it runs, a process of one or more shards. */
+public final class SimulatedNode {
+    private final SimulatedCluster cluster;
+    private final int id;
+    private final SplittableRandom random;
+    private final Disk disk;
+    private final List<SimulatedShard> shards = new ArrayList<>();
+    private long clockOffsetMillis;
+    private boolean isPaused;
+    private boolean hasFullDisk;
+
+    SimulatedNode(SimulatedCluster cluster, int id) {
+        this.cluster = cluster;
+        this.id = id;
+        random = cluster.splitRandom();
+        disk = new Disk(
+                this, cluster.getScheduler(), random, cluster.getLayout().getPartitionCount());
+    }
+
+    public int getId() {
+        return id;
+    }
+
+    public Disk getDisk() {
+        return disk;
+    }
+
+    public boolean isRunning() {
+        return !shards.isEmpty();
+    }
+
+    /** Starts the process, unless it is running. */
+    public void start() {
+        if (isRunning()) {
+            return;
+        }
+        disk.checkMarker();
+        int shardCount = 1 + random.nextInt(cluster.getSettings().maxShardCount());
+        for (int index = 0; index < shardCount; index++) {
+            shards.add(new SimulatedShard(cluster, this, index, shardCount));
+        }
+    }
+
+    /** Kills the process. Peers see their connections reset. */
+    public void kill() {
+        if (isRunning()) {
+            stopProcess();
+            for (int peerId : SimulatedCluster.listPeerIds(id)) {
+                cluster.getScheduler()
+                        .schedule(random.nextLong(MILLISECOND, 3 * MILLISECOND), () -> resetConnection(peerId));
+            }
+        }
+    }
+
+    /** Stops the machine: peers see only silence, and the marker is lost. */
+    public void cutPower() {
+        stopProcess();
+        disk.dropMarker();
+    }
+
+    /** Tells {@code peerId} that its connection from this node was reset, unless the link is cut. */
+    public void resetConnection(int peerId) {
+        if (cluster.getNetwork().isConnected(id, peerId)) {
+            cluster.getNode(peerId).submitToShards(shard -> shard.onPeerDisconnected(id));
+        }
+    }
+
+    /** Freezes or resumes the process. Its input waits meanwhile. */
+    public void setPaused(boolean paused) {
+        isPaused = paused;
+        shards.forEach(SimulatedShard::wakeUpSoon);
+    }
+
+    public void setClockOffsetMillis(long offsetMillis) {
+        clockOffsetMillis = offsetMillis;
+    }
+
+    public void setFullDisk(boolean isFull) {
+        hasFullDisk = isFull;
+    }
+
+    public void beginShutdown() {
+        submitToShards(Shard::beginShutdown);
+    }
+
+    public void requestCheckpoints() {
+        submitToShards(Shard::requestCheckpoints);
+    }
+
+    public boolean isServing() {
+        return isRunning() && shards.stream().allMatch(shard -> shard.getShard().isServing());
+    }
+
+    /** Returns the owners that this node knows. */
+    public List<PartitionOwner> getOwners() {
+        return shards.stream()
+                .flatMap(shard -> shard.getShard().getOwners().stream())
+                .toList();
+    }
+
+    /** Passes a client's frame, with its length prefix, to the shard of {@code partition}, if the process runs. */
+    public void receiveRequest(int partition, byte[] frame) {
+        if (isRunning()) {
+            SimulatedShard host = shards.get(cluster.getLayout().getShardIndex(partition, shards.size()));
+            host.submitInput(shard -> SimulatedShard.forEachFrame(frame, body -> shard.receiveRequest(host, body)));
+        }
+    }
+
+    boolean isPaused() {
+        return isPaused;
+    }
+
+    boolean hasFullDisk() {
+        return hasFullDisk;
+    }
+
+    long getWallMillis() {
+        return Scheduler.toWallMillis(cluster.getScheduler().getNowNanos()) + clockOffsetMillis;
+    }
+
+    void receiveFrames(int shardIndex, byte[] frames) {
+        if (isRunning()) {
+            shards.get(shardIndex % shards.size()).submitFrames(frames);
+        }
+    }
+
+    void onLogDurable(long sequence) {
+        submitToShards(shard -> shard.onLogDurable(sequence));
+    }
+
+    void stopProcess() {
+        shards.forEach(SimulatedShard::stop);
+        shards.clear();
+        isPaused = false;
+        disk.crash();
+    }
+
+    private void submitToShards(Consumer<Shard> input) {
+        shards.forEach(shard -> shard.submitInput(input));
+    }
+}

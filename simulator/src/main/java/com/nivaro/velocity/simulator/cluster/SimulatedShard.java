@@ -1,0 +1,192 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import com.nivaro.velocity.engine.ClientSession;
+import com.nivaro.velocity.engine.RecoveredPartition;
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.ShardConfig;
+import com.nivaro.velocity.engine.ShardHost;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The event loop of one real {@link Shard}, for the life of one process. */
+final class SimulatedShard implements ShardHost, ClientSession {
+    private static final long NOT_SCHEDULED = Long.MAX_VALUE;
+    private static final long MAX_BATCHING_NANOS = 60_000;
+
+    private final SimulatedCluster cluster;
+    private final Scheduler scheduler;
+    private final SimulatedNode node;
+    private final int shardIndex;
+    private final SplittableRandom random;
+    private final long monotonicOffsetNanos;
+    private final ByteWriter[] peerBuffers = new ByteWriter[SimulatedCluster.NODE_COUNT + 1];
+    private final ByteWriter[] shardBuffers;
+    private final ByteWriter responseBuffer = new ByteWriter();
+    private final ArrayDeque<Consumer<Shard>> inputs = new ArrayDeque<>();
+    private final Shard shard;
+    private long wakeUpNanos = NOT_SCHEDULED;
+    private boolean isRunning = true;
+
+    SimulatedShard(SimulatedCluster cluster, SimulatedNode node, int shardIndex, int shardCount) {
+        this.cluster = cluster;
+        this.node = node;
+        this.shardIndex = shardIndex;
+        scheduler = cluster.getScheduler();
+        random = cluster.splitRandom();
+        monotonicOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
+        shardBuffers = new ByteWriter[shardCount];
+        Arrays.setAll(peerBuffers, _ -> new ByteWriter());
+        Arrays.setAll(shardBuffers, _ -> new ByteWriter());
+        List<RecoveredPartition> partitions = new ArrayList<>();
+        for (int partition : cluster.getLayout().getPartitions(node.getId(), shardIndex, shardCount)) {
+            partitions.add(new SimulatedStorage(cluster, node, this, partition).recoverPartition());
+        }
+        ClusterSettings settings = cluster.getSettings();
+        ShardConfig config = new ShardConfig(
+                cluster.getLayout(),
+                node.getId(),
+                shardIndex,
+                shardCount,
+                random.nextLong(),
+                settings.raftOptions(),
+                settings.engineOptions());
+        shard = new Shard(config, this, partitions);
+        wakeUpSoon();
+    }
+
+    /** Passes each frame of {@code frames}, without its length prefix, to {@code action}. */
+    static void forEachFrame(byte[] frames, Consumer<ByteReader> action) {
+        ByteReader reader = new ByteReader(frames);
+        while (reader.hasRemaining()) {
+            int length = reader.readInt();
+            action.accept(new ByteReader(frames, reader.skipBytes(length), length));
+        }
+    }
+
+    Shard getShard() {
+        return shard;
+    }
+
+    boolean isRunning() {
+        return isRunning;
+    }
+
+    void stop() {
+        isRunning = false;
+        shard.close();
+    }
+
+    void submitInput(Consumer<Shard> input) {
+        inputs.add(input);
+        wakeUpSoon();
+    }
+
+    void submitFrames(byte[] frames) {
+        submitInput(target -> forEachFrame(frames, target::receivePeerFrame));
+    }
+
+    /** Schedules the next iteration after a short random delay, during which input collects into a batch. */
+    void wakeUpSoon() {
+        if (wakeUpNanos > scheduler.getNowNanos() + MAX_BATCHING_NANOS) {
+            wakeUpAt(scheduler.getNowNanos() + 1 + random.nextLong(MAX_BATCHING_NANOS));
+        }
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return scheduler.getNowNanos() + monotonicOffsetNanos;
+    }
+
+    @Override
+    public long getWallMillis() {
+        return node.getWallMillis();
+    }
+
+    @Override
+    public ByteWriter getPeerBuffer(int nodeId) {
+        return peerBuffers[nodeId];
+    }
+
+    @Override
+    public ByteWriter getShardBuffer(int index) {
+        return shardBuffers[index];
+    }
+
+    @Override
+    public ByteWriter getResponseBuffer() {
+        return responseBuffer;
+    }
+
+    @Override
+    public boolean isWritable(int nodeId) {
+        return cluster.getNetwork().isWritable(node.getId(), nodeId);
+    }
+
+    @Override
+    public @Nullable String getResourceShortage() {
+        return node.hasFullDisk() ? "the simulated disk is full" : null;
+    }
+
+    @Override
+    public void onOwnerChanged(PartitionOwner owner) {
+        cluster.getObserver().onOwnerChanged(owner);
+    }
+
+    @Override
+    public void addCounters(Map<String, Long> counters) {
+        counters.put("shard_count", 1L);
+    }
+
+    private void wakeUpAt(long nanos) {
+        wakeUpNanos = nanos;
+        scheduler.schedule(nanos - scheduler.getNowNanos(), () -> {
+            if (isRunning && wakeUpNanos == nanos) {
+                wakeUpNanos = NOT_SCHEDULED;
+                if (!node.isPaused()) {
+                    runIteration();
+                }
+            }
+        });
+    }
+
+    private void runIteration() {
+        // After a pause, timers may run before the sockets are read.
+        for (int count = random.nextInt(16) == 0 ? inputs.size() / 2 : inputs.size(); count > 0; count--) {
+            inputs.remove().accept(shard);
+        }
+        long deadlineNanos = shard.poll();
+        if (deadlineNanos <= getMonotonicNanos() || !inputs.isEmpty()) {
+            wakeUpSoon();
+        } else {
+            wakeUpAt(deadlineNanos - monotonicOffsetNanos);
+        }
+        for (int nodeId = 1; nodeId < peerBuffers.length; nodeId++) {
+            if (!peerBuffers[nodeId].isEmpty()) {
+                cluster.getNetwork().sendFrames(node.getId(), nodeId, shardIndex, takeBytes(peerBuffers[nodeId]));
+            }
+        }
+        for (int index = 0; index < shardBuffers.length; index++) {
+            if (!shardBuffers[index].isEmpty()) {
+                node.receiveFrames(index, takeBytes(shardBuffers[index]));
+            }
+        }
+        if (!responseBuffer.isEmpty()) {
+            forEachFrame(takeBytes(responseBuffer), cluster.getObserver()::onResponse);
+        }
+    }
+
+    private static byte[] takeBytes(ByteWriter buffer) {
+        byte[] bytes = buffer.toByteArray();
+        buffer.clear();
+        return bytes;
+    }
+}

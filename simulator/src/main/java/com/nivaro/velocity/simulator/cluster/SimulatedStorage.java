@@ -1,0 +1,140 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+
+import com.nivaro.velocity.engine.PartitionStorage;
+import com.nivaro.velocity.engine.RecoveredPartition;
+import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.LogStorage;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One replica's view of its node's disk. Background work takes random time, and ends with the process. */
+final class SimulatedStorage implements PartitionStorage, LogStorage {
+    private final SimulatedCluster cluster;
+    private final SimulatedNode node;
+    private final SimulatedShard shard;
+    private final int partition;
+    private final Disk disk;
+    private final PartitionFiles files;
+    private final SplittableRandom random;
+
+    SimulatedStorage(SimulatedCluster cluster, SimulatedNode node, SimulatedShard shard, int partition) {
+        this.cluster = cluster;
+        this.node = node;
+        this.shard = shard;
+        this.partition = partition;
+        disk = node.getDisk();
+        files = disk.getFiles(partition);
+        random = cluster.splitRandom();
+    }
+
+    RecoveredPartition recoverPartition() {
+        return new RecoveredPartition(partition, restoreState(), disk.recoverLog(partition), this);
+    }
+
+    @Override
+    public LogStorage getLog() {
+        return this;
+    }
+
+    @Override
+    public long appendEntry(LogEntry entry) {
+        return disk.submitWrite(() -> {
+            files.appendEntry(entry);
+            cluster.getObserver().onEntryDurable(node.getId(), partition, entry);
+        });
+    }
+
+    @Override
+    public long saveHardState(byte[] hardState) {
+        return disk.submitWrite(() -> files.saveHardState(hardState));
+    }
+
+    @Override
+    public long resetLog(long index, long epoch) {
+        return disk.submitWrite(() -> files.resetLog(index));
+    }
+
+    @Override
+    public void setVerified(boolean verified) {
+        disk.setVerified(partition, verified);
+    }
+
+    @Override
+    public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        cluster.countEvent("log_reads");
+        runInBackground(MILLISECOND, () -> {
+            List<LogEntry> entries = files.readEntries(firstIndex, maxBytes);
+            return () -> callback.accept(entries);
+        });
+    }
+
+    @Override
+    public void releaseEntries(long checkpointIndex, long peerNeededIndex) {
+        long limitIndex = checkpointIndex - cluster.getSettings().retainedEntryCount();
+        files.deleteEntriesThrough(Math.min(checkpointIndex, Math.max(peerNeededIndex - 1, limitIndex)));
+    }
+
+    @Override
+    public boolean mayContainRecord(byte[] key) {
+        return files.checkpoint.records().containsKey(ByteBuffer.wrap(key)) || random.nextInt(4) == 0;
+    }
+
+    @Override
+    public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
+        runInBackground(random.nextInt(30) == 0 ? 30 * MILLISECOND : 100_000, () -> {
+            List<byte @Nullable []> values = new ArrayList<>();
+            keys.forEach(key -> values.add(files.checkpoint.records().get(ByteBuffer.wrap(key))));
+            return () -> callback.accept(values);
+        });
+    }
+
+    @Override
+    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback) {
+        runInBackground(20 * MILLISECOND + disk.getExtraSyncNanos(), () -> {
+            files.checkpoint = files.checkpoint.addCut(point, cut);
+            cluster.countEvent("checkpoints");
+            return callback;
+        });
+    }
+
+    @Override
+    public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
+        runInBackground(40 * MILLISECOND, () -> {
+            SimulatedNode source = cluster.getNode(sourceNodeId);
+            StoredCheckpoint checkpoint = source.getDisk().getFiles(partition).checkpoint;
+            if (!source.isRunning()
+                    || !cluster.getNetwork().isConnected(node.getId(), sourceNodeId)
+                    || checkpoint.point().index() < minimumIndex) {
+                return () -> callback.accept(null);
+            }
+            files.checkpoint = checkpoint;
+            cluster.countEvent("checkpoint_transfers");
+            return () -> callback.accept(restoreState());
+        });
+    }
+
+    private RestoredCheckpoint restoreState() {
+        return files.checkpoint.restoreState(partition, cluster.getLayout().getPartitionCount(), random.nextLong());
+    }
+
+    /** Runs {@code work}, and later the completion that it returns, so that a crash or other work can come between. */
+    private void runInBackground(long maxStepNanos, Supplier<Runnable> work) {
+        Scheduler scheduler = cluster.getScheduler();
+        scheduler.schedule(random.nextLong(maxStepNanos), () -> {
+            if (shard.isRunning()) {
+                Runnable completion = work.get();
+                scheduler.schedule(random.nextLong(maxStepNanos), () -> shard.submitInput(_ -> completion.run()));
+            }
+        });
+    }
+}

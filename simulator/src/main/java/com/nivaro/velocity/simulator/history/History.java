@@ -1,0 +1,66 @@
+package com.nivaro.velocity.simulator.history;
+
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response.Appended;
+import com.nivaro.velocity.simulator.history.Response.Decided;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Records every exchange, and checks at once the invariants that concern a single instant. */
+public final class History {
+    private record LoggedIdentity(int partition, long epoch, int identity) {}
+
+    private record PartitionEpoch(int partition, long epoch) {}
+
+    private final List<Exchange> exchanges = new ArrayList<>();
+    private final Map<LoggedIdentity, Integer> durableNodeMasks = new HashMap<>();
+    private final Map<PartitionEpoch, Integer> ownerNodeIds = new HashMap<>();
+
+    /** Returns the exchanges in the order of their answers. */
+    public List<Exchange> getExchanges() {
+        return Collections.unmodifiableList(exchanges);
+    }
+
+    /** Returns the number of epochs that had an owner, over all partitions. */
+    public int getOwnershipCount() {
+        return ownerNodeIds.size();
+    }
+
+    public void addExchange(Exchange exchange) {
+        exchanges.add(exchange);
+        if (exchange.operation() instanceof Append append && exchange.response() instanceof Appended answer) {
+            checkDurability(append.id(), answer.original(), exchange);
+        } else if (exchange.operation() instanceof Refund refund && exchange.response() instanceof Decided answer) {
+            checkDurability(refund.idempotencyKey(), answer.position(), exchange);
+        }
+    }
+
+    public void addDurableEntry(int nodeId, int partition, LogEntry entry) {
+        WireFormat.forEachIdentity(
+                entry.payload(),
+                identity -> durableNodeMasks.merge(
+                        new LoggedIdentity(partition, entry.epoch(), identity),
+                        1 << nodeId,
+                        (left, right) -> left | right));
+    }
+
+    public void addOwner(PartitionOwner owner) {
+        Integer earlier = ownerNodeIds.put(new PartitionEpoch(owner.partition(), owner.epoch()), owner.nodeId());
+        Invariant.P6_ONE_OWNER_PER_EPOCH.check(
+                earlier == null || earlier == owner.nodeId(), "the epoch had another owner", owner);
+    }
+
+    private void checkDurability(int identity, Position position, Exchange exchange) {
+        int nodeMask =
+                durableNodeMasks.getOrDefault(new LoggedIdentity(position.partition(), position.epoch(), identity), 0);
+        Invariant.P2_DURABLE_IN_TWO_ZONES.check(
+                Integer.bitCount(nodeMask) >= 2, "acknowledged before two zones had synced it", exchange);
+    }
+}

@@ -1,0 +1,206 @@
+package com.nivaro.velocity.simulator.history;
+
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+import static com.nivaro.velocity.simulator.history.Invariant.NO_UNEXPECTED_ERROR;
+import static com.nivaro.velocity.simulator.history.Invariant.P3_EXACT_MERCHANT_VALUES;
+import static com.nivaro.velocity.simulator.history.Invariant.P4_ACCURATE_TIME;
+import static com.nivaro.velocity.simulator.history.Invariant.P4_EXACT_VALUES_AT_POSITION;
+import static com.nivaro.velocity.simulator.history.Invariant.P4_ONE_HISTORY_PER_PARTITION;
+import static com.nivaro.velocity.simulator.history.Invariant.P5_TOKEN_IS_REFLECTED;
+import static com.nivaro.velocity.simulator.history.Invariant.P6_REAL_TIME_ORDER;
+import static com.nivaro.velocity.simulator.history.Invariant.P6_STALENESS_BOUND;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.simulator.cluster.Scheduler;
+import com.nivaro.velocity.simulator.history.Model.Charge;
+import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.Read;
+import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Answer;
+import com.nivaro.velocity.simulator.history.Response.Appended;
+import com.nivaro.velocity.simulator.history.Response.Bound;
+import com.nivaro.velocity.simulator.history.Response.Decided;
+import com.nivaro.velocity.simulator.history.Response.Done;
+import com.nivaro.velocity.simulator.history.Response.EventLookup;
+import com.nivaro.velocity.simulator.history.Response.ReadAnswer;
+import com.nivaro.velocity.simulator.history.Response.ReadHeader;
+import com.nivaro.velocity.simulator.history.Response.Refusal;
+import com.nivaro.velocity.simulator.history.Response.StoredEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** Checks every answer of a complete history against the {@link Model} and against real time. */
+public final class HistoryChecker {
+    /** Healthy clocks differ from the true time by less than this. */
+    public static final long MAX_CLOCK_ERROR_MILLIS = 20;
+
+    /** Clock samples can be delayed by the network and by pauses. */
+    private static final long MAX_TIME_LAG_MILLIS = 5_000;
+
+    private final Model model;
+    private final boolean mayTimeLag;
+
+    /** By partition: the highest offset that any client had seen, from each instant on. */
+    private final Map<Integer, NavigableMap<Long, Long>> seenOffsets = new HashMap<>();
+
+    /** By partition: the epoch of each offset that was reported. */
+    private final Map<Integer, NavigableMap<Long, Long>> epochsByOffset = new HashMap<>();
+
+    private HistoryChecker(Model model, boolean mayTimeLag) {
+        this.model = model;
+        this.mayTimeLag = mayTimeLag;
+    }
+
+    /**
+     * Throws an {@link InvariantViolation} for the first answer that breaks a promise.
+     *
+     * @param mayTimeLag whether a slow clock coincided with other faults. A node that starts while a zone is
+     *     unreachable sees two clocks only, cannot tell which is wrong, and follows the earlier.
+     */
+    public static void checkHistory(List<Exchange> exchanges, List<Append> submittedAppends, boolean mayTimeLag) {
+        HistoryChecker checker = new HistoryChecker(new Model(exchanges, submittedAppends), mayTimeLag);
+        exchanges.forEach(checker::checkExchange);
+    }
+
+    private void checkExchange(Exchange exchange) {
+        switch (exchange.response()) {
+            case Refusal refusal -> checkRefusal(refusal, exchange);
+            case Appended answer -> {
+                checkWriteOrder(answer.position(), exchange);
+                checkCardValues(exchange, answer.position(), answer.asOf(), answer.values());
+            }
+            case Decided answer when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
+            case ReadAnswer answer -> checkRead((Read) exchange.operation(), answer, exchange);
+            case Bound _, Decided _, Done _ -> {}
+        }
+        if (exchange.response() instanceof Answer answer) {
+            addSeenPosition(answer.position(), exchange);
+        }
+    }
+
+    private void checkRefusal(Refusal refusal, Exchange exchange) {
+        boolean isTooFarAhead = refusal.code() == ErrorCode.INVALID_INPUT
+                && exchange.operation() instanceof Append append
+                && append.time() != Append.NO_TIME
+                && (mayTimeLag || append.time() > Scheduler.toWallMillis(exchange.answeredNanos()) + 10_000);
+        NO_UNEXPECTED_ERROR.check(
+                refusal.code().isRetryable() || refusal.code() == ErrorCode.IDENTITY_CONFLICT || isTooFarAhead,
+                "a valid request was refused",
+                exchange);
+    }
+
+    private void checkWriteOrder(Position position, Exchange exchange) {
+        long seenOffset = getSeenOffset(position.partition(), exchange.sentNanos());
+        P6_REAL_TIME_ORDER.check(
+                position.offset() > seenOffset, "a write precedes a seen offset", exchange, seenOffset);
+    }
+
+    private void checkRead(Read read, ReadAnswer answer, Exchange exchange) {
+        ReadHeader header = answer.header();
+        Position position = header.position();
+        P6_STALENESS_BOUND.check(
+                header.stalenessMillis() <= read.bounds().maxStalenessMillis()
+                        && (read.bounds().maxStalenessMillis() > 0 || !header.isStale()),
+                "staleness exceeds the request's bound",
+                exchange);
+        Invariant freshness = header.isStale() ? P6_STALENESS_BOUND : P6_REAL_TIME_ORDER;
+        long freshNanos = header.isStale()
+                ? exchange.answeredNanos() - header.stalenessMillis() * MILLISECOND
+                : exchange.sentNanos();
+        if (read instanceof ReadAggregates request && request.isMerchant()) {
+            checkMerchantRead(request, (Aggregates) answer, freshness, freshNanos, exchange);
+            return;
+        }
+        long seenOffset = getSeenOffset(position.partition(), freshNanos);
+        freshness.check(position.offset() >= seenOffset, "a read misses a seen offset", exchange, seenOffset);
+        P5_TOKEN_IS_REFLECTED.check(
+                position.offset() >= getMinOffset(read, position.partition()), "min_position is not reached", exchange);
+        switch (answer) {
+            case Aggregates aggregates -> checkCardValues(exchange, position, header.asOf(), aggregates.values());
+            case EventLookup lookup -> {
+                StoredEvent expected = model.findEvent(((ReadEvent) read).id(), position.offset());
+                P4_EXACT_VALUES_AT_POSITION.check(
+                        Objects.equals(lookup.event(), expected), "wrong event", exchange, String.valueOf(expected));
+            }
+        }
+    }
+
+    private void checkCardValues(Exchange exchange, Position position, long asOf, List<Long> values) {
+        checkTime(asOf, exchange);
+        String card = exchange.operation().getRoutingKey();
+        List<Charge> charges = model.listCharges(append -> append.card().equals(card)).stream()
+                .filter(charge -> charge.position().offset() <= position.offset())
+                .toList();
+        List<Long> expected = Model.computeValues(charges, asOf);
+        P4_EXACT_VALUES_AT_POSITION.check(values.equals(expected), "wrong card values", exchange, expected);
+    }
+
+    private void checkMerchantRead(
+            ReadAggregates read, Aggregates answer, Invariant freshness, long freshNanos, Exchange exchange) {
+        checkTime(answer.header().asOf(), exchange);
+        List<Charge> reflected = new ArrayList<>();
+        for (Charge charge : model.listCharges(append -> append.merchant().equals(read.key()))) {
+            int source = charge.position().partition();
+            long offset = charge.position().offset();
+            if (offset <= answer.sourceOffsets().getOrDefault(source, 0L)) {
+                reflected.add(charge);
+            } else {
+                freshness.check(offset > getSeenOffset(source, freshNanos), "a read misses a charge", exchange, charge);
+                P5_TOKEN_IS_REFLECTED.check(
+                        offset > getMinOffset(read, source), "a token's charge is missing", exchange, charge);
+            }
+        }
+        List<Long> expected = Model.computeValues(reflected, answer.header().asOf());
+        P3_EXACT_MERCHANT_VALUES.check(answer.values().equals(expected), "wrong merchant values", exchange, expected);
+    }
+
+    private void checkTime(long asOf, Exchange exchange) {
+        P4_ACCURATE_TIME.check(
+                asOf <= Scheduler.toWallMillis(exchange.answeredNanos()) + 2 * MAX_CLOCK_ERROR_MILLIS
+                        && (mayTimeLag || asOf >= Scheduler.toWallMillis(exchange.sentNanos()) - MAX_TIME_LAG_MILLIS),
+                "as_of is far from the true time",
+                exchange,
+                Scheduler.toWallMillis(exchange.answeredNanos()));
+    }
+
+    private void addSeenPosition(Position position, Exchange exchange) {
+        if (position.offset() > getSeenOffset(position.partition(), Long.MAX_VALUE)) {
+            getTimeline(seenOffsets, position.partition()).put(exchange.answeredNanos(), position.offset());
+        }
+        NavigableMap<Long, Long> epochs = getTimeline(epochsByOffset, position.partition());
+        Map.Entry<Long, Long> before = epochs.floorEntry(position.offset());
+        Map.Entry<Long, Long> after = epochs.ceilingEntry(position.offset());
+        P4_ONE_HISTORY_PER_PARTITION.check(
+                (before == null || before.getValue() <= position.epoch())
+                        && (after == null || after.getValue() >= position.epoch()),
+                "epochs do not rise with offsets",
+                exchange);
+        epochs.put(position.offset(), position.epoch());
+    }
+
+    private long getSeenOffset(int partition, long beforeNanos) {
+        Map.Entry<Long, Long> entry = getTimeline(seenOffsets, partition).lowerEntry(beforeNanos);
+        return entry == null ? 0 : entry.getValue();
+    }
+
+    private static NavigableMap<Long, Long> getTimeline(
+            Map<Integer, NavigableMap<Long, Long>> timelines, int partition) {
+        return timelines.computeIfAbsent(partition, _ -> new TreeMap<>());
+    }
+
+    private static long getMinOffset(Read read, int partition) {
+        return read.bounds().minPositions().stream()
+                .filter(position -> position.partition() == partition)
+                .mapToLong(Position::offset)
+                .max()
+                .orElse(0);
+    }
+}

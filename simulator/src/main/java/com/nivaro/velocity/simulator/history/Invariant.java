@@ -1,0 +1,45 @@
+package com.nivaro.velocity.simulator.history;
+
+import java.util.Arrays;
+
+/** The properties that every run must have. The prefix names the promise. */
+public enum Invariant {
+    /** An identity is applied at one position with one payload, and every other payload for it is a conflict. */
+    P1_ONE_EFFECT_PER_EVENT,
+    /** An idempotency key has one outcome, which every retry replays. */
+    P1_ONE_OUTCOME_PER_KEY,
+    /** A refund is approved exactly if the charge exists and covers it after all earlier refunds. */
+    P1_REFUNDS_WITHIN_CHARGE,
+    /** At the instant of an acknowledgement, the write has been synced in two zones. */
+    P2_DURABLE_IN_TWO_ZONES,
+    /** An acknowledged event is still stored at the end, and a stored event was submitted. */
+    P3_ACKNOWLEDGED_IS_STORED,
+    /** A merchant's values are those of the events at the source positions that the answer lists. */
+    P3_EXACT_MERCHANT_VALUES,
+    /** A card's values, and a stored event, are those at the reported position and time. */
+    P4_EXACT_VALUES_AT_POSITION,
+    /** An offset belongs to one epoch, and epochs rise with offsets. */
+    P4_ONE_HISTORY_PER_PARTITION,
+    /** The reported time is close to the true time, whatever one node's clock says. */
+    P4_ACCURATE_TIME,
+    /** An answer reflects the minimum positions of its request. */
+    P5_TOKEN_IS_REFLECTED,
+    /** A write, or a read not labelled stale, reflects everything that was answered before it was sent. */
+    P6_REAL_TIME_ORDER,
+    /** A read labelled stale is no staler than it says, which is no more than it was allowed. */
+    P6_STALENESS_BOUND,
+    P6_ONE_OWNER_PER_EPOCH,
+    /** A valid request is not refused as invalid. */
+    NO_UNEXPECTED_ERROR,
+    /** No node throws, as it does when one of its own invariants fails. */
+    NO_CRASH,
+    /** After the faults end, every node serves and every request gets a definite answer. */
+    LIVENESS;
+
+    /** Throws a {@link InvariantViolation} unless {@code holds}; {@code evidence} is printed with it. */
+    public void check(boolean holds, String description, Object... evidence) {
+        if (!holds) {
+            throw new InvariantViolation(this, description + " " + Arrays.toString(evidence), null);
+        }
+    }
+}

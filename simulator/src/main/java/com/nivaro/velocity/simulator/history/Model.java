@@ -1,0 +1,209 @@
+package com.nivaro.velocity.simulator.history;
+
+import static com.nivaro.velocity.simulator.history.Invariant.P1_ONE_EFFECT_PER_EVENT;
+import static com.nivaro.velocity.simulator.history.Invariant.P1_ONE_OUTCOME_PER_KEY;
+import static com.nivaro.velocity.simulator.history.Invariant.P1_REFUNDS_WITHIN_CHARGE;
+import static com.nivaro.velocity.simulator.history.Invariant.P3_ACKNOWLEDGED_IS_STORED;
+import static com.nivaro.velocity.simulator.history.Invariant.P4_ONE_HISTORY_PER_PARTITION;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
+import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.Bind;
+import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response.Appended;
+import com.nivaro.velocity.simulator.history.Response.Bound;
+import com.nivaro.velocity.simulator.history.Response.Decided;
+import com.nivaro.velocity.simulator.history.Response.EventLookup;
+import com.nivaro.velocity.simulator.history.Response.Outcome;
+import com.nivaro.velocity.simulator.history.Response.Refusal;
+import com.nivaro.velocity.simulator.history.Response.StoredEvent;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What took effect, and where. It is derived from a complete history, in which every write was retried to a definite
+ * outcome and every event was read at the end. Building it checks P1 and that nothing acknowledged was lost.
+ */
+final class Model {
+    /** An event that took effect. */
+    record Charge(Append append, Position position, long time) {}
+
+    private record Decision(Refund refund, Outcome outcome) {}
+
+    private final Map<Integer, Charge> chargesById = new TreeMap<>();
+    private final Map<Integer, Decision> decisionsByKey = new TreeMap<>();
+    private final Map<Integer, Refund> bindingsByKey = new HashMap<>();
+
+    Model(List<Exchange> exchanges, List<Append> submittedAppends) {
+        collectCharges(exchanges, submittedAppends);
+        Set<Integer> firstAnswers = new HashSet<>();
+        for (Exchange exchange : exchanges) {
+            switch (exchange.response()) {
+                case Appended answer -> checkAppend((Append) exchange.operation(), answer, firstAnswers, exchange);
+                case Bound _ -> addBinding(((Bind) exchange.operation()).refund(), exchange);
+                case Decided answer -> addDecision((Refund) exchange.operation(), answer, firstAnswers, exchange);
+                default -> {}
+            }
+        }
+        exchanges.forEach(this::checkConflict);
+        decisionsByKey.values().forEach(this::checkDecision);
+        checkDistinctPositions();
+    }
+
+    List<Charge> listCharges(Predicate<Append> filter) {
+        return chargesById.values().stream()
+                .filter(charge -> filter.test(charge.append()))
+                .toList();
+    }
+
+    /** Returns the event as it was stored at {@code offset} of its partition, or null. */
+    @Nullable
+    StoredEvent findEvent(int id, long offset) {
+        Charge charge = chargesById.get(id);
+        if (charge == null || charge.position().offset() > offset) {
+            return null;
+        }
+        long refunded = 0;
+        for (Decision decision : decisionsByKey.values()) {
+            Outcome outcome = decision.outcome();
+            if (decision.refund().eventId() == id
+                    && outcome.isApproved()
+                    && outcome.position().offset() <= offset) {
+                refunded += decision.refund().amount();
+            }
+        }
+        Append append = charge.append();
+        return new StoredEvent(charge.time(), charge.position(), append.merchant(), append.amount(), refunded);
+    }
+
+    /** Returns the count and spend of {@code charges} in the short window and then in the long one. */
+    static List<Long> computeValues(List<Charge> charges, long asOf) {
+        List<Long> values = new ArrayList<>();
+        for (long window : new long[] {SimulatedCluster.SHORT_WINDOW_MILLIS, SimulatedCluster.LONG_WINDOW_MILLIS}) {
+            long count = 0;
+            long spend = 0;
+            for (Charge charge : charges) {
+                if (charge.time() > asOf - window) {
+                    count++;
+                    spend += charge.append().amount();
+                }
+            }
+            values.add(count);
+            values.add(spend);
+        }
+        return values;
+    }
+
+    private void collectCharges(List<Exchange> exchanges, List<Append> submittedAppends) {
+        Map<Integer, EventLookup> lastLookups = new HashMap<>();
+        for (Exchange exchange : exchanges) {
+            if (exchange.operation() instanceof ReadEvent read
+                    && read.bounds().equals(Bounds.LINEARIZABLE)
+                    && exchange.response() instanceof EventLookup lookup) {
+                lastLookups.put(read.id(), lookup);
+            }
+        }
+        for (Append append : submittedAppends) {
+            StoredEvent event =
+                    Objects.requireNonNull(lastLookups.get(append.id())).event();
+            if (event != null
+                    && event.merchant().equals(append.merchant())
+                    && event.amount() == append.amount()
+                    && (append.time() == Append.NO_TIME || event.time() == append.time())) {
+                chargesById.put(append.id(), new Charge(append, event.position(), event.time()));
+            }
+        }
+        lastLookups.forEach((id, lookup) -> P3_ACKNOWLEDGED_IS_STORED.check(
+                lookup.event() == null || chargesById.containsKey(id),
+                "a stored event was never submitted",
+                id,
+                lookup));
+    }
+
+    private void checkAppend(Append append, Appended answer, Set<Integer> firstAnswers, Exchange exchange) {
+        Charge charge = chargesById.get(append.id());
+        P3_ACKNOWLEDGED_IS_STORED.check(charge != null, "an acknowledged event is not stored at the end", exchange);
+        Objects.requireNonNull(charge);
+        P1_ONE_EFFECT_PER_EVENT.check(
+                charge.append().equals(append)
+                        && charge.position().equals(answer.original())
+                        && (answer.isDuplicate() || firstAnswers.add(append.id())),
+                "the event also took effect at another position or with another payload",
+                exchange,
+                charge);
+    }
+
+    private void addBinding(Refund refund, Exchange exchange) {
+        Refund bound = bindingsByKey.computeIfAbsent(refund.idempotencyKey(), _ -> refund);
+        P1_ONE_OUTCOME_PER_KEY.check(bound.equals(refund), "the key was bound to two payloads", exchange, bound);
+    }
+
+    private void addDecision(Refund refund, Decided answer, Set<Integer> firstAnswers, Exchange exchange) {
+        Decision decision = new Decision(refund, answer.outcome());
+        Decision first = decisionsByKey.computeIfAbsent(refund.idempotencyKey(), _ -> decision);
+        P1_ONE_OUTCOME_PER_KEY.check(
+                first.equals(decision) && (answer.isReplayed() || firstAnswers.add(refund.idempotencyKey())),
+                "the key was decided twice",
+                exchange,
+                first);
+    }
+
+    private void checkConflict(Exchange exchange) {
+        if (!(exchange.response() instanceof Refusal refusal) || refusal.code() != ErrorCode.IDENTITY_CONFLICT) {
+            return;
+        }
+        if (exchange.operation() instanceof Append append) {
+            Charge charge = chargesById.get(append.id());
+            P1_ONE_EFFECT_PER_EVENT.check(
+                    charge != null && !charge.append().equals(append), "a conflict without another payload", exchange);
+        } else {
+            P1_ONE_OUTCOME_PER_KEY.check(
+                    exchange.operation() instanceof Bind(Refund refund)
+                            && !bindingsByKey
+                                    .getOrDefault(refund.idempotencyKey(), refund)
+                                    .equals(refund),
+                    "a conflict without another payload",
+                    exchange);
+        }
+    }
+
+    private void checkDecision(Decision decision) {
+        Outcome outcome = decision.outcome();
+        long amount = decision.refund().amount();
+        StoredEvent before =
+                findEvent(decision.refund().eventId(), outcome.position().offset() - 1);
+        boolean isExpected;
+        if (before == null) {
+            isExpected = !outcome.isApproved() && outcome.reason().equals("event_not_found");
+        } else if (before.refunded() + amount > before.amount()) {
+            isExpected = !outcome.isApproved() && outcome.reason().equals("exceeds_refundable_amount");
+        } else {
+            isExpected = outcome.isApproved() && outcome.refunded() == before.refunded() + amount;
+        }
+        P1_REFUNDS_WITHIN_CHARGE.check(isExpected, "wrong outcome for the charge", decision, String.valueOf(before));
+    }
+
+    private void checkDistinctPositions() {
+        Set<Object> seen = new HashSet<>();
+        for (Charge charge : chargesById.values()) {
+            P4_ONE_HISTORY_PER_PARTITION.check(seen.add(charge.position()), "two effects share a position", charge);
+        }
+        for (Decision decision : decisionsByKey.values()) {
+            P4_ONE_HISTORY_PER_PARTITION.check(
+                    seen.add(decision.outcome().position()), "two effects share a position", decision);
+            P1_ONE_OUTCOME_PER_KEY.check(seen.add(decision.outcome().decisionId()), "decision id is reused", decision);
+        }
+    }
+}

@@ -1,0 +1,74 @@
+package com.nivaro.velocity.simulator.history;
+
+import com.nivaro.velocity.protocol.Position;
+import java.util.List;
+
+/** A request. Event ids and idempotency keys are numbers, which {@link WireFormat} turns into strings. */
+public sealed interface Operation {
+    /** Returns the key whose partition serves the request. */
+    String getRoutingKey();
+
+    /** An operation that only the owner serves. */
+    sealed interface Write extends Operation {}
+
+    /** An operation that any replica serves. */
+    sealed interface Read extends Operation {
+        Bounds bounds();
+    }
+
+    /** How current a read must be. */
+    record Bounds(long maxStalenessMillis, List<Position> minPositions) {
+        public static final Bounds LINEARIZABLE = new Bounds(0, List.of());
+    }
+
+    /** Appends a charge. An id is used with one card only. */
+    record Append(int id, String card, String merchant, long amount, long time) implements Write {
+        /** Lets the owner assign the time. */
+        public static final long NO_TIME = -1;
+
+        @Override
+        public String getRoutingKey() {
+            return card;
+        }
+    }
+
+    /** The second step of a refund. */
+    record Refund(int idempotencyKey, String card, int eventId, long amount) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return card;
+        }
+    }
+
+    /** The first step of a refund. */
+    record Bind(Refund refund) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return WireFormat.formatIdentity(refund.idempotencyKey());
+        }
+    }
+
+    /** Reads the aggregates of a card or a merchant. */
+    record ReadAggregates(boolean isMerchant, String key, Bounds bounds) implements Read {
+        @Override
+        public String getRoutingKey() {
+            return key;
+        }
+    }
+
+    /** Reads a stored charge. */
+    record ReadEvent(int id, String card, Bounds bounds) implements Read {
+        @Override
+        public String getRoutingKey() {
+            return card;
+        }
+    }
+
+    /** The operator command for the partition of {@code key}. */
+    record AcceptDataLoss(String key) implements Operation {
+        @Override
+        public String getRoutingKey() {
+            return key;
+        }
+    }
+}

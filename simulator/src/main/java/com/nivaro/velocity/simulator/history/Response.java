@@ -1,0 +1,61 @@
+package com.nivaro.velocity.simulator.history;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A decoded response. */
+public sealed interface Response {
+    /** A response that names a position. */
+    sealed interface Answer extends Response {
+        Position position();
+    }
+
+    /** The answer to a read. */
+    sealed interface ReadAnswer extends Answer {
+        ReadHeader header();
+
+        @Override
+        default Position position() {
+            return header().position();
+        }
+    }
+
+    /** What every read answer starts with. */
+    record ReadHeader(Position position, long asOf, boolean isStale, long stalenessMillis) {}
+
+    /** An error. */
+    record Refusal(ErrorCode code, String message, int ownerNodeId) implements Response {}
+
+    /** The empty answer to an operator command. */
+    record Done() implements Response {}
+
+    /** Answers an append; {@code original} is where the event took effect. */
+    record Appended(Position position, long asOf, boolean isDuplicate, Position original, List<Long> values)
+            implements Answer {}
+
+    /** Answers a bind. */
+    record Bound(Position position) implements Answer {}
+
+    /** A stored decision; {@code reason} is empty if it was approved. */
+    record Outcome(Position position, long time, boolean isApproved, String reason, String decisionId, long refunded) {}
+
+    /** Answers a refund. */
+    record Decided(boolean isReplayed, Outcome outcome) implements Answer {
+        @Override
+        public Position position() {
+            return outcome.position();
+        }
+    }
+
+    /** Answers a read of aggregates; {@code sourceOffsets} is by partition, for a merchant. */
+    record Aggregates(ReadHeader header, List<Long> values, Map<Integer, Long> sourceOffsets) implements ReadAnswer {}
+
+    /** A charge as a replica stores it. */
+    record StoredEvent(long time, Position position, String merchant, long amount, long refunded) {}
+
+    /** Answers a read of an event. */
+    record EventLookup(ReadHeader header, @Nullable StoredEvent event) implements ReadAnswer {}
+}

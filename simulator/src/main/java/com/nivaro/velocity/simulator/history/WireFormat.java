@@ -1,0 +1,211 @@
+package com.nivaro.velocity.simulator.history;
+
+import com.nivaro.velocity.protocol.AggregateValues;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
+import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
+import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.Bind;
+import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Appended;
+import com.nivaro.velocity.simulator.history.Response.Bound;
+import com.nivaro.velocity.simulator.history.Response.Decided;
+import com.nivaro.velocity.simulator.history.Response.Done;
+import com.nivaro.velocity.simulator.history.Response.EventLookup;
+import com.nivaro.velocity.simulator.history.Response.Outcome;
+import com.nivaro.velocity.simulator.history.Response.ReadHeader;
+import com.nivaro.velocity.simulator.history.Response.Refusal;
+import com.nivaro.velocity.simulator.history.Response.StoredEvent;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.IntConsumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Encodes requests and decodes responses as {@code docs/protocol.md} gives them, for the simulator's schema. */
+public final class WireFormat {
+    private static final int STREAM = 0;
+    private static final int DECISION = 0;
+    private static final int MERCHANT_FIELD = findField("merchant");
+    private static final int AMOUNT_FIELD = findField("amount");
+    private static final int REFUNDED_FIELD = findField("refunded");
+    private static final int DECISION_ID_BYTES = 16;
+
+    /** Identities start with this and end with a dot, so that they can be found in log entries without decoding. */
+    private static final String IDENTITY_PREFIX = "~id~";
+
+    private static final Pattern IDENTITY = Pattern.compile(IDENTITY_PREFIX + "(\\d+)\\.");
+
+    private WireFormat() {}
+
+    static String formatIdentity(int identity) {
+        return IDENTITY_PREFIX + identity + ".";
+    }
+
+    static void forEachIdentity(byte[] payload, IntConsumer action) {
+        Matcher matcher = IDENTITY.matcher(new String(payload, StandardCharsets.ISO_8859_1));
+        while (matcher.find()) {
+            action.accept(Integer.parseInt(matcher.group(1)));
+        }
+    }
+
+    /** Returns a whole frame. */
+    public static byte[] encodeRequest(Operation operation, long requestId, int partition, long timeoutMillis) {
+        FrameType type = switch (operation) {
+            case Append _ -> FrameType.APPEND;
+            case Bind _ -> FrameType.BIND;
+            case Refund _ -> FrameType.DECIDE;
+            case ReadAggregates _ -> FrameType.READ_AGGREGATES;
+            case ReadEvent _ -> FrameType.READ_EVENT;
+            case AcceptDataLoss _ -> FrameType.ACCEPT_DATA_LOSS;
+        };
+        ByteWriter writer = new ByteWriter();
+        int prefixOffset = type.beginFrame(writer);
+        writer.writeVarLong(requestId).writeVarLong(partition).writeVarLong(timeoutMillis);
+        switch (operation) {
+            case Append append -> writeAppend(append, writer);
+            case Bind bind -> writeRefund(bind.refund(), writer);
+            case Refund refund -> writeRefund(refund, writer);
+            case ReadAggregates read -> {
+                int merchantFlag = read.isMerchant() ? 1 : 0;
+                writeBounds(read.bounds(), writer).writeVarLong(STREAM);
+                PackedText.write(writer.writeVarLong(merchantFlag).writeByte(merchantFlag), read.key());
+            }
+            case ReadEvent read -> {
+                PackedText.write(writeBounds(read.bounds(), writer).writeVarLong(STREAM), formatIdentity(read.id()));
+                PackedText.write(writer, read.card());
+            }
+            case AcceptDataLoss _ -> {}
+        }
+        writer.endLengthPrefix(prefixOffset);
+        return writer.toByteArray();
+    }
+
+    /** Decodes what follows the request id. */
+    public static Response decodeResponse(Operation operation, int partition, ByteReader reader) {
+        int status = reader.readByte();
+        if (status != Responses.STATUS_OK) {
+            return new Refusal(ErrorCode.fromWireCode(status), reader.readString(), reader.readVarInt());
+        }
+        Response response = switch (operation) {
+            case Append _ -> readAppended(partition, reader);
+            case Bind _ -> new Bound(Position.read(reader, partition));
+            case Refund _ -> new Decided(reader.readBoolean(), readOutcome(partition, reader));
+            case ReadAggregates _ ->
+                new Aggregates(readHeader(partition, reader), readValues(reader), readSources(reader));
+            case ReadEvent _ ->
+                new EventLookup(
+                        readHeader(partition, reader), reader.readBoolean() ? readEvent(partition, reader) : null);
+            case AcceptDataLoss _ -> new Done();
+        };
+        reader.requireEnd();
+        return response;
+    }
+
+    private static void writeAppend(Append append, ByteWriter writer) {
+        boolean hasTime = append.time() != Append.NO_TIME;
+        PackedText.write(writer.writeVarLong(STREAM).writeBoolean(hasTime), formatIdentity(append.id()));
+        PackedText.write(writer, append.card());
+        if (hasTime) {
+            writer.writeVarLong(append.time());
+        }
+        PackedText.write(writer.writeVarLong(2L * MERCHANT_FIELD + 1), append.merchant());
+        writer.writeVarLong(2L * AMOUNT_FIELD).writeSignedVarLong(append.amount());
+    }
+
+    private static void writeRefund(Refund refund, ByteWriter writer) {
+        PackedText.write(writer.writeVarLong(STREAM).writeVarLong(DECISION), formatIdentity(refund.idempotencyKey()));
+        PackedText.write(writer, refund.card());
+        PackedText.write(writer.writeBoolean(true), formatIdentity(refund.eventId()));
+        writer.writeVarLong(0).writeSignedVarLong(refund.amount());
+    }
+
+    private static ByteWriter writeBounds(Bounds bounds, ByteWriter writer) {
+        return writer.writeVarLong(bounds.maxStalenessMillis())
+                .writeList(
+                        bounds.minPositions(),
+                        (position, out) ->
+                                out.writeVarLong(position.partition()).writeVarLong(position.offset()));
+    }
+
+    private static Appended readAppended(int partition, ByteReader reader) {
+        Position position = Position.read(reader, partition);
+        long asOf = reader.readVarLong();
+        boolean isDuplicate = reader.readBoolean();
+        Position original = isDuplicate ? Position.read(reader, partition) : position;
+        return new Appended(position, asOf, isDuplicate, original, readValues(reader));
+    }
+
+    private static Outcome readOutcome(int partition, ByteReader reader) {
+        Position position = Position.read(reader, partition);
+        long time = reader.readVarLong();
+        reader.skipBytes(reader.readInt());
+        boolean isApproved = reader.readBoolean();
+        String reason = reader.readString();
+        String decisionId = HexFormat.of().formatHex(reader.readBytes(DECISION_ID_BYTES));
+        Map<Integer, Object> fields = readFields(new ByteReader(reader.readBytes(reader.readInt())));
+        return new Outcome(
+                position, time, isApproved, reason, decisionId, (Long) fields.getOrDefault(REFUNDED_FIELD, 0L));
+    }
+
+    private static ReadHeader readHeader(int partition, ByteReader reader) {
+        return new ReadHeader(
+                Position.read(reader, partition), reader.readVarLong(), reader.readBoolean(), reader.readVarLong());
+    }
+
+    private static List<Long> readValues(ByteReader reader) {
+        return reader.readList(in -> (Long) Objects.requireNonNull(AggregateValues.read(in)));
+    }
+
+    private static Map<Integer, Long> readSources(ByteReader reader) {
+        Map<Integer, Long> offsets = new TreeMap<>();
+        for (int count = reader.readCount(); count > 0; count--) {
+            offsets.put(reader.readVarInt(), reader.readVarLong());
+        }
+        return offsets;
+    }
+
+    private static StoredEvent readEvent(int partition, ByteReader reader) {
+        long time = reader.readVarLong();
+        Position position = Position.read(reader, partition);
+        Map<Integer, Object> fields = readFields(reader);
+        return new StoredEvent(
+                time,
+                position,
+                (String) Objects.requireNonNull(fields.get(MERCHANT_FIELD)),
+                (Long) Objects.requireNonNull(fields.get(AMOUNT_FIELD)),
+                (Long) Objects.requireNonNull(fields.get(REFUNDED_FIELD)));
+    }
+
+    private static Map<Integer, Object> readFields(ByteReader reader) {
+        Map<Integer, Object> fields = new HashMap<>();
+        while (reader.hasRemaining()) {
+            int tag = reader.readVarInt();
+            fields.put(tag / 2, tag % 2 == 1 ? PackedText.read(reader) : Long.valueOf(reader.readSignedVarLong()));
+        }
+        return fields;
+    }
+
+    private static int findField(String name) {
+        return SimulatedCluster.getStream().fields().stream()
+                .map(SchemaDescriptor.Field::name)
+                .toList()
+                .indexOf(name);
+    }
+}
