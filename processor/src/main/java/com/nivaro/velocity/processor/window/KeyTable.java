@@ -15,6 +15,9 @@ final class KeyTable {
     private static final int MIN_SEGMENT_BYTES = 8 * KeySlot.BYTES;
     private static final int MAX_SEGMENT_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
 
+    /** Freeing a key's block can take several cache misses, so a sweep stops soon after this many keys. */
+    private static final int REMOVALS_PER_SWEEP = 128;
+
     /** Always two cache lines, which cover most probe sequences. */
     private static final int PREFETCHED_BYTES = 3 * KeySlot.BYTES;
 
@@ -99,13 +102,13 @@ final class KeyTable {
 
     /**
      * Removes the expired keys of the segment that covers {@code position}, and merges it if it is sparse. Returns the
-     * position after that segment. The table must have a key.
+     * position after that segment, or {@code position} if it stopped early. The table must have a key.
      */
     long sweepSegment(long position, long cutoff) {
         long endPosition = directory.getFirstPosition(position) + directory.getPositionCount(position);
         long address = directory.getAddress(position);
         int removedCount = 0;
-        for (int offset = 0; offset < segmentBytes; offset += KeySlot.BYTES) {
+        for (int offset = 0; offset < segmentBytes && removedCount < REMOVALS_PER_SWEEP; offset += KeySlot.BYTES) {
             long slot = address + offset;
             while (KeySlot.isExpired(slot, cutoff)) {
                 sequences.freeEntries(slot + KeySlot.SEQUENCE_OFFSET);
@@ -118,6 +121,8 @@ final class KeyTable {
         keyCount -= removedCount;
         if (keyCount == 0) {
             directory.clearDirectory();
+        } else if (removedCount >= REMOVALS_PER_SWEEP) {
+            return position;
         } else {
             mergeSparseSegments(directory.getFirstPosition(position));
         }

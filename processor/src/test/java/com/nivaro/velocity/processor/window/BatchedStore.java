@@ -49,6 +49,14 @@ final class BatchedStore {
         }
     }
 
+    void sweepFully(long logTime, CallTimes sweepTimes) {
+        for (boolean isBehind = true; isBehind; ) {
+            long startNanos = System.nanoTime();
+            isBehind = store.sweep(logTime);
+            sweepTimes.recordCall(startNanos);
+        }
+    }
+
     void readKey(long key, long asOf, long[] result) {
         byte[] array = new byte[KEY_BYTES];
         LittleEndian.putLong(array, 1, key);

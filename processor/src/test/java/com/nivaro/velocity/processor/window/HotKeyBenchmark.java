@@ -14,7 +14,7 @@ final class HotKeyBenchmark {
         runScenario("warm-up", 1_000_000, 1, true, true);
         runScenario("50 events per ms for 5 minutes", 300_000, 50, false, false);
         runScenario("the same with totals", 300_000, 50, true, false);
-        runScenario("15M distinct times, with totals", 15_000_000, 1, true, false);
+        runScenario("15M events, 1 per ms, with totals", 15_000_000, 1, true, false);
         runScenario("15M events, each at a random time in the window", 15_000_000, 1, false, true);
     }
 
@@ -50,11 +50,7 @@ final class HotKeyBenchmark {
         System.out.println("  idle read " + readTimes.formatSummary(READ_COUNT));
 
         var expiryTimes = new CallTimes();
-        for (boolean isBehind = true; isBehind; ) {
-            long startNanos = System.nanoTime();
-            isBehind = batched.store.sweep(logTime + windowMillis);
-            expiryTimes.recordCall(startNanos);
-        }
+        batched.sweepFully(logTime + windowMillis, expiryTimes);
         System.out.println("  expiry    " + expiryTimes.formatSummary(windowMillis * eventsPerMilli));
         batched.store.close();
     }

@@ -38,6 +38,7 @@ final class SteadyStateBenchmark {
             for (int minute = 1; minute <= Integer.parseInt(arguments[1]); minute++) {
                 benchmark.runMinute(minute, Integer.parseInt(arguments[0]) / 1000);
             }
+            benchmark.expireAllKeys();
         }
     }
 
@@ -69,6 +70,19 @@ final class SteadyStateBenchmark {
         System.out.println("  card             " + follower.formatSummary(eventCount * 2 / 3));
         System.out.println("  merchant         " + merchant.formatSummary(eventCount));
         System.out.println("  sweep            " + sweep.formatSummary(2 * eventCount));
+    }
+
+    private void expireAllKeys() {
+        var sweep = new CallTimes();
+        long keyCount = 0;
+        for (BatchedStore batched :
+                Stream.of(cards, merchants).flatMap(Stream::of).toList()) {
+            keyCount += batched.store.getKeyCount();
+            batched.sweepFully(logTime + WINDOW_MILLIS, sweep);
+        }
+        System.out.printf(
+                "expiry of all keys, per key: %s; %d bytes remain%n",
+                sweep.formatSummary(keyCount), NativeMemory.getAllocatedBytes());
     }
 
     /** A different card gets 500 events per second every 2 seconds. */
