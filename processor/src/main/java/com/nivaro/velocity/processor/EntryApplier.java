@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * command or a single window input.
  */
 final class EntryApplier {
-    private static final int GROUP_SIZE = 32;
+    private static final int GROUP_SIZE = 128;
 
     private final PartitionComponents components;
     private final PartitionWindows windows;

@@ -53,6 +53,16 @@ class CheckpointTest {
     }
 
     @Test
+    void restoresAnEventInTheLastMillisecondOfItsWindow() {
+        append(replica, "e1", NOW - 299_999, 5);
+        replica.advanceCheckpoint();
+        replica.advanceCheckpoint();
+        replica.restartReplica(2);
+        assertThat(Answers.readAppend(append(replica, "e2", NOW, 1)).aggregates())
+                .containsExactly(2L, 6L);
+    }
+
+    @Test
     void refusesACheckpointOfAnotherSchemaPartitionCountOrFormat() {
         byte[] metadata = replica.getState().beginCheckpoint().metadata();
         Schema other = Schema.parse("streams: {s: {fields: {k: string}, primary_key: k}}", "other.yaml");

@@ -99,23 +99,32 @@ class ModelPropertyTest {
                 switch (random.nextInt(12)) {
                     case 0 -> replica.advanceCheckpoint();
                     case 1 -> replica.getState().sweep();
-                    case 2 -> {
-                        if (random.nextInt(4) == 0) {
-                            replica.restartReplica(random.nextLong());
-                        }
-                    }
+                    case 2 -> restartAndCheck(replica);
                     case 3, 4 -> sendBatch(partition, random.nextInt(PARTITION_COUNT), random.nextInt(1500));
                     case 5, 6 -> checkRead(random.nextInt(KEY_NAMES.size()), random.nextInt(KEY_COUNT), false);
                     default -> commitEntry(partition, random.nextInt(random.nextInt(10) == 0 ? 80 : 6));
                 }
             }
             drainOutboxes();
-            for (int index = 0; index < KEY_NAMES.size() * KEY_COUNT; index++) {
-                checkRead(index / KEY_COUNT, index % KEY_COUNT, true);
-            }
+            checkAllKeys(true);
         } finally {
             owners.forEach(TestReplica::close);
             followers.forEach(TestReplica::close);
+        }
+    }
+
+    /** Restarts before, during or right after a checkpoint, so that recent inputs also come from window chunks. */
+    private void restartAndCheck(TestReplica replica) {
+        for (int remainingCount = random.nextInt(4); remainingCount > 0; remainingCount--) {
+            replica.advanceCheckpoint();
+        }
+        replica.restartReplica(random.nextLong());
+        checkAllKeys(false);
+    }
+
+    private void checkAllKeys(boolean isDrained) {
+        for (int index = 0; index < KEY_NAMES.size() * KEY_COUNT; index++) {
+            checkRead(index / KEY_COUNT, index % KEY_COUNT, isDrained);
         }
     }
 

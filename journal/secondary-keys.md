@@ -1,0 +1,71 @@
+# Secondary keys and the cost of apply
+
+## Problem
+
+An event is acknowledged by its card's partition, but must also count exactly once for its merchant, which lives in another partition. Every
+replica applies every event and one delta per event, so apply is the largest cost per event on a node. The goal was 500 ns for both together,
+and 250 ns for validating a request and writing its command.
+
+## Design
+
+- Apply appends a delta to a queue per destination. Numbers follow from the log, so every owner sends the same sequence. The destination skips
+  the numbers that it has and ignores a batch after a gap.
+- A delta, an input in a checkpoint and an input of the digest have the same bytes, about 19 for the example schema. The destination copies a
+  delivered delta into its next checkpoint without encoding it again.
+- A batch is always applied to its end, so only its header carries a source offset and the schema version.
+- The queue's chunks hold 128 sequence numbers each, not a fixed number of bytes. Finding the start of a retransmission is a shift and a mask.
+- A delta is sent even if the event has expired at the source: the destination's log time may be earlier, and its window would miss the event.
+- At 18 partitions and 1,000,000 events/s, a pair of partitions exchanges about three deltas per millisecond. Prefetching within one batch
+  would overlap almost nothing, so apply flattens the appends and deltas of an entry into steps, and prefetches across commands.
+
+## Measurements
+
+`ApplyBenchmark` runs three partitions on one thread with 48 appends and about 48 deltas per entry. These runs have 6 million events, of which
+the first half fills the window, so the window is smaller than a shard's at peak. It does not check answers; `ModelPropertyTest` does.
+
+```
+./mvnw -q -Dquick -pl processor -am test -Dtest=AppendTest
+cd processor
+class_path=$(sed -n 's/.*"surefire.test.class.path" value="\([^"]*\)".*/\1/p' target/surefire-reports/TEST-*.AppendTest.xml)
+java -XX:+UseZGC -Xms1g -Xmx1g -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+  -cp "$class_path" com.nivaro.velocity.processor.ApplyBenchmark owner 6000000 48
+```
+
+The machine, a 32-vCPU AMD EPYC, was shared, with a load average of 15 to 44, and four runs went on at once. Equal code varied by up to 50%.
+Each cell has three runs, in ns per append plus its delta.
+
+| Phase | ns |
+|---|---|
+| Validate the request | 120, 139, 167 |
+| Look up the recent record | 189, 207, 277 |
+| Write the command | 28, 29, 55 |
+| Write, validate and log delta batches | 70, 81, 102 |
+| Apply on an owner | 1081, 1237, 1505 |
+| Apply on a follower | 996, 1008, 1539 |
+| Sweep | 83, 94, 142 |
+| Apply on an owner without prefetching | 1715, 1768, 2824 |
+| Apply on an owner with window updates and their prefetching removed | 506, 516, 776 |
+
+Validation and the command meet their goal. **Apply misses its goal by a factor of 2 to 3.** Prefetching saves over a third. Windows are about
+55% of what remains. The profile of the rest is flat: the record generation 16%, writing and reading variable-length integers 23%, the digest
+8%, hashing keys 5%. An event takes 67 bytes of log with its delta, and 38 bytes of heap, which are the window chunks of the next checkpoint.
+
+Two more experiments, before a later change to the window store:
+
+| Experiment | Apply, ns | Result |
+|---|---|---|
+| 16 steps per prefetch group | 1249, 1362, 1398 | |
+| 32 steps | 1210, 1244, 1245 | |
+| 128 steps | 1040, 1181, 1310 | Chosen, though its gain over 32 is within the noise |
+| Without windows, byte-by-byte integers | 365, 386, 496 | Kept |
+| Without windows, branch-free integers in 8-byte words | 456, 494, 568 | No gain. The guess was that their lengths cause branch mispredictions. |
+
+## What the tests missed
+
+Dropping inputs from checkpoints 3 s before their expiry passed the first version of the model test, which restarted replicas too rarely
+after a checkpoint. The test now reads every key after each restart. Applying one delta of an overlapping batch twice was caught from the start.
+
+## Known costs
+
+The outbox is on the heap and is copied into each checkpoint's metadata on the shard thread, so that pause grows with the backlog while a
+destination is down. A checkpoint's window inputs are deleted together, so the longest window in a schema keeps the others' inputs on disk.
