@@ -119,7 +119,15 @@ public final class PartitionStore implements AutoCloseable {
         callWithLock(updateLock, current -> {
             completeCheckpoint(current);
             if (point.index() > manifest.getIndex()) {
-                commitManifest(current.prepareCheckpoint(manifest, point, cut));
+                try {
+                    commitManifest(current.prepareCheckpoint(manifest, point, cut));
+                } catch (IOException failure) {
+                    if (DiskFullException.isDiskFull(failure)) {
+                        // Deletes the partial files, so that they do not keep the last free space from the WAL.
+                        completeCheckpoint(current);
+                    }
+                    throw failure;
+                }
                 completeCheckpoint(current);
             }
             return true;

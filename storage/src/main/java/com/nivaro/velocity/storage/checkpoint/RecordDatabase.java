@@ -55,7 +55,10 @@ final class RecordDatabase implements AutoCloseable {
         Files.deleteIfExists(path);
         try (var environmentOptions = new EnvOptions();
                 var writer = new SstFileWriter(
-                        environmentOptions.setBytesPerSync(Pacer.STEP_BYTES).setAllowFallocate(false), options)) {
+                        environmentOptions
+                                .setBytesPerSync(RocksResources.BYTES_PER_SYNC)
+                                .setAllowFallocate(false),
+                        options)) {
             writer.open(path.toString());
             writer.put(SEQUENCE_KEY, new ByteWriter().writeLong(sequence).toByteArray());
             long unpacedBytes = 0;

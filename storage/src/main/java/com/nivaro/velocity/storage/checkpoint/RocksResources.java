@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import java.io.IOException;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
 import org.rocksdb.CompactionOptionsUniversal;
@@ -14,13 +15,19 @@ import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileManager;
 
 /** The RocksDB configuration, block cache and rate limiter of a node. {@code journal/record-store.md} has the reasons. */
 final class RocksResources implements AutoCloseable {
+    /** RocksDB checks this threshold after each 1 MiB buffer, so half a step makes it sync every step. */
+    static final int BYTES_PER_SYNC = Pacer.STEP_BYTES / 2;
+
     /** The number of sorted runs that one compaction merges. */
     private static final int MERGE_WIDTH = 10;
 
     private static final int RATE_LIMITER_REFILL_MICROS = 4_000;
+    private static final long DELETION_STEP_BYTES = 8 << 20;
     private static final int NEVER = 1 << 30;
 
     static {
@@ -29,6 +36,7 @@ final class RocksResources implements AutoCloseable {
 
     private final Cache blockCache;
     private final RateLimiter rateLimiter;
+    private final SstFileManager fileManager;
     private final Filter filterPolicy = new org.rocksdb.BloomFilter(8);
     private final CompactionOptionsUniversal compactionOptions = new CompactionOptionsUniversal()
             .setMinMergeWidth(MERGE_WIDTH)
@@ -38,7 +46,14 @@ final class RocksResources implements AutoCloseable {
             .setMaxSizeAmplificationPercent(NEVER);
     private final Options options;
 
-    RocksResources(CheckpointOptions settings) {
+    RocksResources(CheckpointOptions settings) throws IOException {
+        try {
+            // Deleting a large file at once delays the WAL's fsync, so obsolete files shrink in paced steps.
+            fileManager = new SstFileManager(
+                    Env.getDefault(), null, 2 * settings.writeBytesPerSecond(), NEVER, DELETION_STEP_BYTES);
+        } catch (RocksDBException cause) {
+            throw new IOException("cannot create RocksDB's file manager", cause);
+        }
         blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.9);
         rateLimiter = new RateLimiter(settings.writeBytesPerSecond(), RATE_LIMITER_REFILL_MICROS);
         Env.getDefault()
@@ -58,7 +73,8 @@ final class RocksResources implements AutoCloseable {
                 .setTtl(0)
                 .setPeriodicCompactionSeconds(0)
                 .setRateLimiter(rateLimiter)
-                .setBytesPerSync(Pacer.STEP_BYTES)
+                .setSstFileManager(fileManager)
+                .setBytesPerSync(BYTES_PER_SYNC)
                 .setStrictBytesPerSync(true)
                 // The memtable and the WAL stay empty; these settings keep them from reserving space.
                 .setWriteBufferSize(1 << 20)
@@ -83,6 +99,7 @@ final class RocksResources implements AutoCloseable {
         compactionOptions.close();
         filterPolicy.close();
         rateLimiter.close();
+        fileManager.close();
         blockCache.close();
     }
 
