@@ -18,6 +18,14 @@ public final class PackedText {
     private static final int KIND_MASK = 3;
     private static final int UUID_LENGTH = 36;
     private static final int UUID_BYTES = 16;
+    private static final byte[] UUID_BYTE_INDEXES = {0, 2, 4, 6, 9, 11, 14, 16, 19, 21, 24, 26, 28, 30, 32, 34};
+    private static final byte[] HEX_VALUES = new byte[256];
+
+    static {
+        for (int character = 0; character < HEX_VALUES.length; character++) {
+            HEX_VALUES[character] = (byte) "0123456789abcdef".indexOf(character);
+        }
+    }
 
     private PackedText() {}
 
@@ -27,23 +35,19 @@ public final class PackedText {
      * @throws VelocityException if {@code text} has an unpaired surrogate, which UTF-8 cannot represent
      */
     public static int write(ByteWriter writer, String text) {
+        int length = text.length();
+        int startSize = writer.getSize();
+        if (length == UUID_LENGTH && tryWriteUuid(writer, text)) {
+            return length;
+        }
+        writer.truncate(startSize);
+        if (length > 0 && text.charAt(0) <= '9' && tryWriteDigits(writer, text)) {
+            return length;
+        }
+        writer.truncate(startSize);
+        requireEncodable(text);
         byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
-        int kind = findKind(utf8, 0, utf8.length);
-        if (kind == KIND_UTF8) {
-            requireEncodable(text);
-            writer.writeVarLong((long) utf8.length << KIND_BITS).writeBytes(utf8);
-            return utf8.length;
-        }
-        int header = (kind == KIND_UUID ? UUID_BYTES : utf8.length) << KIND_BITS | kind;
-        int target = writer.writeVarLong(header).reserveBytes(getContentSize(header));
-        byte[] array = writer.getArray();
-        for (int index = 0; index < utf8.length; index += 2) {
-            if (utf8[index] == '-') {
-                index++;
-            }
-            int low = index + 1 < utf8.length ? HexFormat.fromHexDigit(utf8[index + 1]) : 0;
-            array[target++] = (byte) (HexFormat.fromHexDigit(utf8[index]) << 4 | low);
-        }
+        writer.writeVarLong((long) utf8.length << KIND_BITS).writeBytes(utf8);
         return utf8.length;
     }
 
@@ -90,6 +94,44 @@ public final class PackedText {
             throw new MalformedDataException("text with header=%d is not in its canonical encoding".formatted(header));
         }
         return length;
+    }
+
+    /** Converts first and checks once: a branch per random hexadecimal digit would often be mispredicted. */
+    private static boolean tryWriteUuid(ByteWriter writer, String text) {
+        int target = writer.writeVarLong(UUID_BYTES << KIND_BITS | KIND_UUID).reserveBytes(UUID_BYTES);
+        byte[] array = writer.getArray();
+        int signBits = 0;
+        for (int index = 0; index < UUID_BYTES; index++) {
+            int textIndex = UUID_BYTE_INDEXES[index];
+            int value = getHexValue(text.charAt(textIndex)) << 4 | getHexValue(text.charAt(textIndex + 1));
+            signBits |= value;
+            array[target + index] = (byte) value;
+        }
+        return signBits >= 0
+                && text.charAt(8) == '-'
+                && text.charAt(13) == '-'
+                && text.charAt(18) == '-'
+                && text.charAt(23) == '-';
+    }
+
+    private static boolean tryWriteDigits(ByteWriter writer, String text) {
+        int length = text.length();
+        int target =
+                writer.writeVarLong((long) length << KIND_BITS | KIND_DIGITS).reserveBytes((length + 1) / 2);
+        byte[] array = writer.getArray();
+        int signBits = 0;
+        for (int index = 0; index < length; index += 2) {
+            int high = text.charAt(index) - '0';
+            int low = index + 1 < length ? text.charAt(index + 1) - '0' : 0;
+            signBits |= high | (9 - high) | low | (9 - low);
+            array[target++] = (byte) (high << 4 | low);
+        }
+        return signBits >= 0;
+    }
+
+    /** Returns -1 unless {@code character} is a lowercase hexadecimal digit. */
+    private static int getHexValue(char character) {
+        return character < HEX_VALUES.length ? HEX_VALUES[character] : -1;
     }
 
     private static int getContentSize(int header) {

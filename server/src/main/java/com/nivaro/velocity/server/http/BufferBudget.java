@@ -15,8 +15,8 @@ final class BufferBudget {
         return limitBytes;
     }
 
-    /** Adds {@code byteCount}, which may be negative, in any case, and returns whether the total is within the limit. */
-    boolean addBytes(long byteCount) {
-        return usedBytes.addAndGet(byteCount) <= limitBytes;
+    /** Adds {@code byteCount}, which may be negative, and returns the new total. */
+    long addBytes(long byteCount) {
+        return usedBytes.addAndGet(byteCount);
     }
 }

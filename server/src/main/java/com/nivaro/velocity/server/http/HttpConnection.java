@@ -8,6 +8,7 @@ import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -82,7 +83,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         waitingMessages.forEach(ReferenceCountUtil::release);
         waitingMessages.clear();
         if (!responding) {
-            countBufferedBytes(0);
+            releaseBufferedBytes();
         }
     }
 
@@ -156,14 +157,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             closeIfFinished(context);
         } else if (length > MAX_BODY_BYTES - body.getSize()) {
             sendResponse(context, head, describeOversizedBody());
-        } else if (!countBufferedBytes(body.getSize() + length)) {
-            sendResponse(
-                    context,
-                    head,
-                    Problem.of(
-                            ErrorCode.OVERLOADED,
-                            "large requests and responses exceed this node's limit of %d bytes"
-                                    .formatted(budget.getLimitBytes())));
+        } else if (!countBufferedBytes(body.getSize() + length, budget.getLimitBytes())) {
+            sendResponse(context, head, describeExhaustedBudget(ErrorCode.OVERLOADED));
         } else {
             int offset = body.reserveBytes(length);
             content.content().readBytes(body.getArray(), offset, length);
@@ -190,11 +185,16 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         executing = false;
         responding = true;
         FullHttpResponse response = HttpResponses.createResponse(context.alloc(), head, result, keepAlive);
-        // A response is sent even over the budget, which then refuses large bodies until it has drained.
-        countBufferedBytes(response.content().readableBytes());
+        // Responses may use twice the limit, so that new bodies are refused before finished work is discarded.
+        if (!countBufferedBytes(response.content().readableBytes(), 2 * budget.getLimitBytes())) {
+            response.release();
+            ErrorCode code = head.method().equals(HttpMethod.POST) ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.OVERLOADED;
+            response = HttpResponses.createResponse(context.alloc(), head, describeExhaustedBudget(code), keepAlive);
+            releaseBufferedBytes();
+        }
         context.writeAndFlush(response).addListener(written -> {
             responding = false;
-            countBufferedBytes(0);
+            releaseBufferedBytes();
             closeIfFinished(context);
             if (!waitingMessages.isEmpty()) {
                 context.executor().execute(() -> receiveWaitingMessages(context));
@@ -216,12 +216,21 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
-    /** Sets this connection's share of the budget, and returns whether it fits. */
-    private boolean countBufferedBytes(long bufferedBytes) {
-        long newCountedBytes = Math.max(0, bufferedBytes - UNCOUNTED_BYTES);
-        boolean fits = newCountedBytes == countedBytes || budget.addBytes(newCountedBytes - countedBytes);
-        countedBytes = newCountedBytes;
-        return fits;
+    /** Sets this connection's share of the budget. Returns false if it has one and the total exceeds {@code limitBytes}. */
+    private boolean countBufferedBytes(long bufferedBytes, long limitBytes) {
+        long addedBytes = Math.max(0, bufferedBytes - UNCOUNTED_BYTES) - countedBytes;
+        countedBytes += addedBytes;
+        return addedBytes == 0 || budget.addBytes(addedBytes) <= limitBytes || countedBytes == 0;
+    }
+
+    private void releaseBufferedBytes() {
+        countBufferedBytes(0, Long.MAX_VALUE);
+    }
+
+    private Problem describeExhaustedBudget(ErrorCode code) {
+        return Problem.of(
+                code,
+                "large bodies and responses exceed this node's limit of %d bytes".formatted(budget.getLimitBytes()));
     }
 
     private static Problem describeOversizedBody() {

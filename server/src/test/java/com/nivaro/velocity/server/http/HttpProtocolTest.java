@@ -1,0 +1,167 @@
+package com.nivaro.velocity.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
+
+/** Framing, limits and strict parsing, on a gateway whose node never answers. */
+class HttpProtocolTest {
+    private static final String EVENTS = "/v1/streams/s/events";
+    private static final long BUDGET_BYTES = 100_000;
+
+    private ServerSocket silentNode;
+    private HttpGateway gateway;
+    private RawHttpConnection http;
+
+    @BeforeEach
+    void startGateway() throws IOException {
+        silentNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        gateway = HttpGateway.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                "127.0.0.1:" + silentNode.getLocalPort(),
+                "a",
+                () -> true,
+                new BufferBudget(BUDGET_BYTES));
+        http = new RawHttpConnection(gateway.getAddress().getPort());
+    }
+
+    @AfterEach
+    void closeGateway() throws IOException {
+        http.close();
+        gateway.close();
+        silentNode.close();
+    }
+
+    @Test
+    void isHealthyButNotReadyBeforeItsNodeAnswers() throws IOException {
+        http.get("/healthz").requireOk();
+        http.get("/readyz").requireProblem(503, "no_quorum", "/v1/status");
+        JsonNode problem = http.post(EVENTS + "?timeout_ms=20", "{'id':'a','fields':{}}")
+                .requireProblem(503, "no_quorum", "timeout");
+        assertThat(problem.get("retryable").asBoolean()).isTrue();
+        assertThat(problem.get("outcome_unknown").asBoolean()).isFalse();
+    }
+
+    @Test
+    void namesTheMemberThatBreaksStrictJson() throws IOException {
+        Map<String, String> detailsByBody = Map.ofEntries(
+                Map.entry("", "'event' must be an object"),
+                Map.entry("[]", "'event' must be an object"),
+                Map.entry("{'id':'a',", "not valid JSON at line 1"),
+                Map.entry("{'id':'a','fields':{}} {}", "after its JSON value"),
+                Map.entry("{'fields':{}}", "'id' is required"),
+                Map.entry("{'id':'a'}", "'fields' is required"),
+                Map.entry("{'id':1,'fields':{}}", "'id' must be a string"),
+                Map.entry("{'id':'a','id':'a','fields':{}}", "'id' twice"),
+                Map.entry("{'id':'a','fields':{'amount':1,'amount':1}}", "'amount' twice"),
+                Map.entry("{'id':'a','extra':1,'fields':{}}", "unknown member 'extra'"),
+                Map.entry("{'id':'a','time':'1','fields':{}}", "'time' must be an integer"),
+                Map.entry("{'id':'a','fields':{'amount':1.0}}", "'amount' must be an integer"),
+                Map.entry("{'id':'a','fields':{'amount':1e2}}", "'amount' must be an integer"),
+                Map.entry("{'id':'a','fields':{'amount':9223372036854775808}}", "'amount' is outside"),
+                Map.entry("{'id':'a','fields':{'amount':null}}", "'amount' must be"),
+                Map.entry("{'id':'a','fields':{'amount':[1]}}", "'amount' must be"));
+        for (Map.Entry<String, String> entry : detailsByBody.entrySet()) {
+            http.post(EVENTS, entry.getKey()).requireProblem(400, "invalid_input", entry.getValue());
+        }
+        http.post(EVENTS + "/batch", "{'events':[{'id':1,'fields':{")
+                .requireProblem(400, "invalid_input", "not valid JSON");
+        http.post(EVENTS + "/batch", "{}").requireProblem(400, "invalid_input", "'events' is required");
+        http.post(EVENTS + "/batch", "{'events':[" + "0,".repeat(10_000) + "0]}")
+                .requireProblem(413, "too_large", "10000");
+    }
+
+    @Test
+    void namesTheInvalidPartOfTheTarget() throws IOException {
+        String key = "/v1/streams/s/keys/card/";
+        http.get(key + "c?max_stalenes_ms=1").requireProblem(400, "invalid_input", "'max_stalenes_ms'");
+        http.get(key + "c?max_staleness_ms=-1").requireProblem(400, "invalid_input", "'max_staleness_ms'");
+        http.get(key + "c?timeout_ms=1.5").requireProblem(400, "invalid_input", "1 to 600000");
+        http.get(key + "c?timeout_ms=1&timeout_ms=2").requireProblem(400, "invalid_input", "repeated");
+        http.get(key + "c?sources=1").requireProblem(400, "invalid_input", "'sources'");
+        http.get(key + "c?min_position=").requireProblem(400, "invalid_token", "'min_position'");
+        http.get(key + "c?min_position=%z").requireProblem(400, "invalid_input", "percent-encoding");
+        http.get(key + "%ff").requireProblem(400, "invalid_input", "UTF-8");
+        http.get(key + "%2").requireProblem(400, "invalid_input", "percent-encoding");
+        http.post("/v1/streams/s/decisions/d", "{'key':'c'}").requireProblem(400, "invalid_input", "Idempotency-Key");
+        http.get("/v2").requireProblem(404, "not_found", "route");
+        RawHttpConnection.Response response = http.get(EVENTS);
+        response.requireProblem(405, "method_not_allowed", "GET");
+        assertThat(response.headers()).containsEntry("allow", "POST");
+    }
+
+    @Test
+    void answersPipelinedRequestsInOrderAlsoAfterHalfClose() throws IOException {
+        String slow = RawHttpConnection.formatRequest("GET", "/v1/status?timeout_ms=50", "");
+        http.send(slow + RawHttpConnection.formatRequest("GET", "/healthz", "").repeat(300) + slow);
+        http.shutdownOutput();
+        assertThat(http.readResponse().status()).isEqualTo(503);
+        for (int index = 0; index < 300; index++) {
+            http.readResponse().requireOk();
+        }
+        assertThat(http.readResponse().status()).isEqualTo(503);
+        assertThat(http.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void sendsContinueAndReadsChunkedBody() throws IOException {
+        http.send("POST " + EVENTS + " HTTP/1.1\r\nExpect: 100-continue\r\nTransfer-Encoding: chunked\r\n\r\n");
+        assertThat(http.readResponse().status()).isEqualTo(100);
+        http.send("3\r\n{\"x\r\n4\r\n\":1}\r\n0\r\n\r\n");
+        http.readResponse().requireProblem(400, "invalid_input", "unknown member 'x'");
+    }
+
+    @Test
+    void refusesOversizedBodyInsteadOfContinue() throws IOException {
+        http.send("POST " + EVENTS + " HTTP/1.1\r\nExpect: 100-continue\r\nContent-Length: 16777217\r\n\r\n");
+        http.readResponse().requireProblem(413, "too_large", "16777216");
+    }
+
+    @Test
+    void discardsRefusedBodiesAndReleasesTheirBudget() throws IOException {
+        http.post(EVENTS, " ".repeat(HttpConnection.MAX_BODY_BYTES + 1)).requireProblem(413, "too_large", "16777216");
+        http.post(EVENTS, " ".repeat(200_000)).requireProblem(429, "overloaded", "100000");
+        for (int index = 0; index < 3; index++) {
+            http.post(EVENTS, " ".repeat(110_000)).requireProblem(400, "invalid_input", "must be an object");
+        }
+    }
+
+    @Test
+    void replacesResponseThatExceedsTheBudget() throws IOException {
+        http.post(EVENTS + "/batch", "{'events':[" + "0,".repeat(9_999) + "0]}")
+                .requireProblem(504, "outcome_unknown", "100000");
+    }
+
+    @Test
+    void omitsBodyForHeadAndHonoursConnectionClose() throws IOException {
+        http.send("HEAD /healthz HTTP/1.1\r\n\r\nGET /healthz HTTP/1.0\r\n\r\n");
+        assertThat(http.readHead().status()).isEqualTo(200);
+        assertThat(http.readResponse().headers()).containsEntry("connection", "close");
+        assertThat(http.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void closesAfterMalformedRequest() throws IOException {
+        http.send("POST /healthz HTTP/1.1\r\nContent-Length: many\r\n\r\n");
+        http.readResponse().requireProblem(400, "invalid_input", "HTTP/1.1");
+        assertThat(http.isClosedByServer()).isTrue();
+    }
+
+    @Test
+    void namesTheAddressThatIsInUse() {
+        assertThatThrownBy(() -> HttpGateway.start(
+                        gateway.getAddress(), "127.0.0.1:" + silentNode.getLocalPort(), "a", () -> true))
+                .isInstanceOf(UncheckedIOException.class)
+                .hasMessageContaining("http_address");
+    }
+}
