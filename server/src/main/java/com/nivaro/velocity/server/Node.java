@@ -46,7 +46,7 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
-    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
     private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(5);
 
     /** After the handover, clients learn the new owners from this node before it closes their connections. */
