@@ -52,7 +52,7 @@ public record ClusterPlan(
         int defaultShardCount = cpusPerNode > 0
                 ? cpusPerNode * 3 / 4
                 : Math.min(6, Runtime.getRuntime().availableProcessors() / 5);
-        int shardCount = requireNonNullElse(settings.shardCount(), Math.max(1, defaultShardCount));
+        int shardCount = requireNonNullElse(settings.shardCount(), Math.clamp(defaultShardCount, 1, MAX_SHARD_COUNT));
         return new ClusterPlan(
                 UUID.randomUUID(),
                 nodeCount,
