@@ -30,6 +30,8 @@ final class FaultInjector {
         DISK_LOSS,
         DISK_LOSS_BESIDE_LAGGING_REPLICA,
         PAUSE,
+        DEPOSED_OWNER,
+        RESTART_WITH_OLD_FRAMES,
         ISOLATION,
         ONE_WAY_CUT,
         SINGLE_LINK_CUT,
@@ -43,6 +45,7 @@ final class FaultInjector {
     }
 
     private final SimulatedCluster cluster;
+    private final Workload workload;
     private final Scheduler scheduler;
     private final Network network;
     private final SplittableRandom random;
@@ -52,7 +55,8 @@ final class FaultInjector {
     private boolean hadSlowClock;
     private boolean isStopped;
 
-    FaultInjector(SimulatedCluster cluster, SplittableRandom random, Consumer<String> trace) {
+    FaultInjector(SimulatedCluster cluster, Workload workload, SplittableRandom random, Consumer<String> trace) {
+        this.workload = workload;
         this.cluster = cluster;
         this.random = random;
         this.trace = trace;
@@ -128,6 +132,15 @@ final class FaultInjector {
             case PAUSE -> {
                 node.setPaused(true);
                 yield () -> node.setPaused(false);
+            }
+            case DEPOSED_OWNER -> resumeDeposedOwner(node, cluster.getNode(peerId));
+            case RESTART_WITH_OLD_FRAMES -> {
+                List.<Consumer<SimulatedNode>>of(SimulatedNode::kill, SimulatedNode::cutPower, this::loseDisk)
+                        .get(random.nextInt(3))
+                        .accept(node);
+                node.start();
+                network.replayOldFrames(nodeId);
+                yield () -> {};
             }
             case ISOLATION -> {
                 network.isolateNode(nodeId);
@@ -217,6 +230,32 @@ final class FaultInjector {
             loseDisk(victim);
             victim.start();
             scheduleUnlessStopped(random.nextLong(900 * MILLISECOND), () -> network.healNode(holder.getId()));
+        });
+        return () -> {};
+    }
+
+    /**
+     * Pauses {@code node} until it has been replaced, and resumes it with no news of that: either alone, or connected
+     * only to a peer that has just lost its disk and with it the new epoch.
+     */
+    private Runnable resumeDeposedOwner(SimulatedNode node, SimulatedNode peer) {
+        peer.getDisk().takeBackup();
+        node.setPaused(true);
+        network.isolateNode(node.getId());
+        scheduleUnlessStopped(random.nextLong(300 * MILLISECOND, 600 * MILLISECOND), () -> {
+            if (random.nextBoolean()) {
+                network.isolateNode(peer.getId());
+                network.healLink(node.getId(), peer.getId());
+                network.healLink(peer.getId(), node.getId());
+                loseDisk(peer);
+                peer.start();
+            }
+            node.setPaused(false);
+            workload.scheduleOperations(12, 30 * MILLISECOND);
+            scheduleUnlessStopped(random.nextLong(300 * MILLISECOND), () -> {
+                network.healNode(node.getId());
+                network.healNode(peer.getId());
+            });
         });
         return () -> {};
     }

@@ -96,7 +96,10 @@ final class Simulation implements AutoCloseable {
 
     private Result runWithFaults(Consumer<String> trace) {
         FaultInjector faults = new FaultInjector(
-                cluster, random.split(), line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line));
+                cluster,
+                workload,
+                random.split(),
+                line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line));
         cluster.getNodes().forEach(node -> scheduler.schedule(random.nextLong(20 * MILLISECOND), node::start));
         // A few long runs with rare faults reach what needs a lasting owner, such as the comparison of digests.
         boolean isLong = random.nextInt(50) == 0;
@@ -116,6 +119,7 @@ final class Simulation implements AutoCloseable {
             scheduler.runFor(durationNanos + 50 * MILLISECOND);
             trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: faults end");
             faults.stop();
+            scheduler.runFor(50 * MILLISECOND);
             clients.setDelayProbability(0);
             auditHistory(faults.hadSlowClock());
         } catch (RuntimeException exception) {

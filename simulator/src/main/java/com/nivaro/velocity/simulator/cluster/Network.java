@@ -2,12 +2,15 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /** The one-way links between nodes. A healthy link is ordered and takes about a millisecond. */
 public final class Network {
     private static final int NODE_ID_LIMIT = SimulatedCluster.NODE_COUNT + 1;
+    private static final int REPLAY_LENGTH = 600;
 
     /** One direction between two nodes. */
     private static final class Link {
@@ -17,9 +20,12 @@ public final class Network {
         long lastArrivalNanos;
     }
 
+    private record SentFrames(int fromNodeId, int toNodeId, int shardIndex, byte[] frames) {}
+
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
     private final Link[] links = new Link[NODE_ID_LIMIT * NODE_ID_LIMIT];
+    private final List<SentFrames> sentFrames = new ArrayList<>();
     private double disorderProbability;
 
     Network(SimulatedCluster cluster, SplittableRandom random) {
@@ -67,6 +73,18 @@ public final class Network {
         disorderProbability = probability;
     }
 
+    /** Delivers again, soon and in order, a stretch of what was sent to and from {@code nodeId} at any earlier time. */
+    public void replayOldFrames(int nodeId) {
+        int start = random.nextBoolean() ? 0 : random.nextInt(sentFrames.size() + 1);
+        long delayNanos = 0;
+        for (SentFrames sent : sentFrames.subList(start, Math.min(sentFrames.size(), start + REPLAY_LENGTH))) {
+            if (sent.fromNodeId() == nodeId || sent.toNodeId() == nodeId) {
+                delayNanos += random.nextLong(100_000);
+                deliverFrames(delayNanos, sent.toNodeId(), sent.shardIndex(), sent.frames());
+            }
+        }
+    }
+
     /** Returns whether both directions between two nodes work. */
     boolean isConnected(int nodeId, int peerId) {
         return !getLink(nodeId, peerId).isCut && !getLink(peerId, nodeId).isCut;
@@ -83,6 +101,7 @@ public final class Network {
         if (link.isCut) {
             return;
         }
+        sentFrames.add(new SentFrames(fromNodeId, toNodeId, shardIndex, frames));
         long nowNanos = cluster.getScheduler().getNowNanos();
         long latencyNanos = link.extraDelayNanos + random.nextLong(900_000, 1_200_000);
         link.lastArrivalNanos = Math.max(link.lastArrivalNanos, nowNanos + latencyNanos);

@@ -1,0 +1,92 @@
+package com.nivaro.velocity.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class OwnershipTest {
+    @Test
+    void electsThePreferredOwnerAtFirstStart() {
+        TestGroup group = TestGroup.startGroup();
+        assertThat(group.waitForOwner().id).isEqualTo(1);
+        assertThat(group.highestOwnedEpoch).isEqualTo(1);
+    }
+
+    @Test
+    void replacesASilentOwnerInOneEpochAfterTheTimeout() {
+        TestGroup group = TestGroup.startGroup();
+        group.getNode(1).isRunning = false;
+        assertThat(group.waitUntil(() -> group.findOwner().isPresent())).isBetween(200, 300);
+        assertThat(group.highestOwnedEpoch).isEqualTo(2);
+    }
+
+    @Test
+    void replacesADisconnectedOwnerInOneEpochWithoutTheTimeout() {
+        TestGroup group = TestGroup.startGroup();
+        group.getNode(1).isRunning = false;
+        group.runForMillis(1);
+        group.getReplica(2).onPeerDisconnected(1, group.nowNanos);
+        group.getReplica(3).onPeerDisconnected(1, group.nowNanos);
+        assertThat(group.waitUntil(() -> group.findOwner().isPresent())).isLessThan(15);
+        assertThat(group.highestOwnedEpoch).isEqualTo(2);
+    }
+
+    @Test
+    void keepsTheOwnerAfterAPauseOfEveryReplica() {
+        TestGroup group = TestGroup.startGroup();
+        group.nodes.forEach(node -> node.isPaused = true);
+        group.runForMillis(5_000);
+        group.nodes.forEach(node -> node.isPaused = false);
+        group.runForMillis(500);
+        assertThat(group.waitForOwner().replica.getEpoch()).isEqualTo(1);
+    }
+
+    /** Each bit of {@code cutMask} cuts one direction of one link. */
+    @Test
+    void settlesOnOneOwnerUnderEveryCutThatLeavesOneLinkWhole() {
+        for (int cutMask = 0; cutMask < 64; cutMask++) {
+            int mask = cutMask;
+            if (((mask | mask >> 3) & 7) == 7) {
+                continue;
+            }
+            TestGroup group = TestGroup.startGroup();
+            group.isLinkCut = (from, to) -> (mask >> (from + to - 3 + (from < to ? 0 : 3)) & 1) != 0;
+            group.runForMillis(5_000);
+            long settledEpoch = group.highestOwnedEpoch;
+            group.runForMillis(10_000);
+            group.commitValue(2);
+            assertThat(group.highestOwnedEpoch).as("cutMask=%d", mask).isEqualTo(settledEpoch);
+        }
+    }
+
+    @Test
+    void handsOverAtShutdownAfterApplyingEveryProposal() {
+        TestGroup group = TestGroup.startGroup();
+        group.proposeValue(2);
+        group.getReplica(1).setShuttingDown();
+        group.waitUntil(() -> !group.getReplica(1).isOwner());
+        assertThat(group.getNode(1).appliedValues).containsExactly(1, 2);
+        assertThat(group.waitUntil(() -> group.findOwner().isPresent())).isLessThan(15);
+
+        group.runForMillis(10_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(2);
+    }
+
+    @Test
+    void handsOverWhileTheDiskIsStalledAndTakesOwnershipBackLaterEachTime() {
+        TestGroup group = TestGroup.startGroup();
+        List<Integer> returnMillis = new ArrayList<>();
+        for (int value = 2; value <= 3; value++) {
+            group.getNode(1).isDiskStalled = true;
+            group.commitValue(value);
+            group.waitUntil(() -> group.getReplica(2).canPropose());
+            assertThat(group.getReplica(1).getProblem()).contains("fsync");
+            group.getNode(1).isDiskStalled = false;
+            returnMillis.add(group.waitUntil(() -> group.getReplica(1).canPropose()));
+        }
+        assertThat(returnMillis.get(0)).isBetween(2_900, 3_100);
+        assertThat(returnMillis.get(1)).isBetween(5_900, 6_100);
+    }
+}

@@ -1,0 +1,119 @@
+package com.nivaro.velocity.raft;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+
+/** Three replicas that advance in steps of one millisecond. A message takes one step. Node 1 is preferred. */
+final class TestGroup {
+    private static final int TIMEOUT_STEP_COUNT = 20_000;
+
+    private record Envelope(int fromNodeId, int toNodeId, byte[] body) {}
+
+    final List<Member> voters;
+    final RaftOptions options;
+    final List<TestNode> nodes = List.of(new TestNode(this, 1), new TestNode(this, 2), new TestNode(this, 3));
+
+    /** Given the sender and the receiver, decides whether a message is lost. */
+    BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
+
+    long nowNanos;
+    long startCount;
+    long highestOwnedEpoch;
+
+    private final List<Envelope> messages = new ArrayList<>();
+
+    TestGroup(RaftOptions options, String... zones) {
+        this.options = options;
+        voters = nodes.stream()
+                .map(node -> new Member(node.id, zones[node.id - 1]))
+                .toList();
+        nodes.forEach(TestNode::startWithEmptyDisk);
+    }
+
+    static TestGroup startGroup() {
+        return startGroup(RaftOptions.DEFAULTS);
+    }
+
+    /** Returns a group in which every replica has applied the value 1. */
+    static TestGroup startGroup(RaftOptions options) {
+        TestGroup group = new TestGroup(options, "a", "b", "c");
+        group.commitValue(1);
+        group.runForMillis(50);
+        return group;
+    }
+
+    TestNode getNode(int nodeId) {
+        return nodes.get(nodeId - 1);
+    }
+
+    RaftReplica getReplica(int nodeId) {
+        return getNode(nodeId).replica;
+    }
+
+    void isolateNode(int nodeId) {
+        isLinkCut = (from, to) -> from == nodeId || to == nodeId;
+    }
+
+    void healLinks() {
+        isLinkCut = (_, _) -> false;
+    }
+
+    Optional<TestNode> findOwner() {
+        return nodes.stream()
+                .filter(node ->
+                        node.isRunning && node.replica.canPropose() && node.replica.getEpoch() == highestOwnedEpoch)
+                .findFirst();
+    }
+
+    TestNode waitForOwner() {
+        waitUntil(() -> findOwner().isPresent());
+        return findOwner().orElseThrow();
+    }
+
+    void proposeValue(int value) {
+        waitForOwner().replica.propose(new byte[] {0, (byte) value});
+    }
+
+    void commitValue(int value) {
+        TestNode owner = waitForOwner();
+        proposeValue(value);
+        waitUntil(() -> owner.appliedValues.contains(value));
+    }
+
+    /** Returns the simulated milliseconds until {@code condition} held. */
+    int waitUntil(BooleanSupplier condition) {
+        int stepCount = 0;
+        for (; !condition.getAsBoolean(); stepCount++) {
+            assertThat(stepCount).as("steps until the condition holds").isLessThan(TIMEOUT_STEP_COUNT);
+            runForMillis(1);
+        }
+        return stepCount;
+    }
+
+    void runForMillis(int millis) {
+        for (int step = 0; step < millis; step++) {
+            nowNanos += 1_000_000;
+            List<Envelope> arrived = List.copyOf(messages);
+            messages.clear();
+            for (Envelope envelope : arrived) {
+                TestNode target = getNode(envelope.toNodeId());
+                if (target.isRunning && !target.isPaused) {
+                    target.replica.receiveMessage(envelope.fromNodeId(), new ByteReader(envelope.body()), nowNanos);
+                }
+            }
+            nodes.stream().filter(node -> node.isRunning && !node.isPaused).forEach(TestNode::runStep);
+        }
+    }
+
+    void send(int fromNodeId, int toNodeId, byte[] body) {
+        if (!isLinkCut.test(fromNodeId, toNodeId)) {
+            messages.add(new Envelope(fromNodeId, toNodeId, body));
+        }
+    }
+}

@@ -1,0 +1,149 @@
+package com.nivaro.velocity.raft;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** A replica's host and disk. Writes become durable one step after they are made, unless the disk is stalled. */
+final class TestNode implements RaftHost, LogStorage {
+    final int id;
+    final List<Integer> appliedValues = new ArrayList<>();
+    RaftReplica replica;
+    boolean isRunning;
+    boolean isPaused;
+    boolean isDiskStalled;
+    boolean isMarkedVerified;
+    int storageReadCount;
+    long releasedIndex;
+    long peerNeededIndex;
+    int fetchSourceId;
+
+    private final TestGroup group;
+    private final ByteWriter message = new ByteWriter();
+    private final List<Runnable> unsyncedWrites = new ArrayList<>();
+    private final List<Runnable> pendingReads = new ArrayList<>();
+    private final TreeMap<Long, LogEntry> entries = new TreeMap<>();
+    private byte[] hardState = new byte[0];
+    private long writeSequence;
+
+    TestNode(TestGroup group, int id) {
+        this.group = group;
+        this.id = id;
+    }
+
+    void start(RecoveredLog.Condition condition) {
+        start(condition, LogPoint.EMPTY);
+    }
+
+    /** Starts a new process, which loses the unsynced writes of the last. */
+    void start(RecoveredLog.Condition condition, LogPoint checkpoint) {
+        unsyncedWrites.clear();
+        pendingReads.clear();
+        appliedValues.clear();
+        RecoveredLog log = new RecoveredLog(
+                hardState, List.copyOf(entries.tailMap(checkpoint.index() + 1).values()), condition);
+        replica = new RaftReplica(
+                id, group.voters, 1, checkpoint, log, this, this, group.options, ++group.startCount, group.nowNanos);
+        isRunning = true;
+    }
+
+    void startWithEmptyDisk() {
+        entries.clear();
+        hardState = new byte[0];
+        start(RecoveredLog.Condition.LOST);
+    }
+
+    byte[] getHardState() {
+        return hardState;
+    }
+
+    void deleteStoredEntries() {
+        entries.clear();
+    }
+
+    void runStep() {
+        if (!isDiskStalled) {
+            unsyncedWrites.forEach(Runnable::run);
+            unsyncedWrites.clear();
+            replica.onDurable(writeSequence);
+        }
+        pendingReads.forEach(Runnable::run);
+        pendingReads.clear();
+        replica.poll(group.nowNanos);
+    }
+
+    @Override
+    public ByteWriter beginMessage(int nodeId) {
+        message.clear();
+        return message;
+    }
+
+    @Override
+    public void endMessage(int nodeId) {
+        group.send(id, nodeId, message.toByteArray());
+    }
+
+    @Override
+    public boolean isWritable(int nodeId) {
+        return true;
+    }
+
+    @Override
+    public void applyEntry(long index, long epoch, byte[] payload, int offset) {
+        appliedValues.add((int) payload[offset]);
+    }
+
+    @Override
+    public void onOwnerChanged(int ownerNodeId, long epoch) {
+        group.highestOwnedEpoch = Math.max(group.highestOwnedEpoch, ownerNodeId == id ? epoch : 0);
+    }
+
+    @Override
+    public void fetchCheckpoint(int sourceNodeId) {
+        fetchSourceId = sourceNodeId;
+    }
+
+    @Override
+    public long appendEntry(LogEntry entry) {
+        return submitWrite(() -> {
+            entries.tailMap(entry.index()).clear();
+            entries.put(entry.index(), entry);
+        });
+    }
+
+    @Override
+    public long saveHardState(byte[] bytes) {
+        return submitWrite(() -> hardState = bytes);
+    }
+
+    @Override
+    public long resetLog(long index, long epoch) {
+        return submitWrite(entries::clear);
+    }
+
+    @Override
+    public void setVerified(boolean verified) {
+        isMarkedVerified = verified;
+    }
+
+    @Override
+    public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
+        storageReadCount++;
+        pendingReads.add(() -> callback.accept(
+                Optional.ofNullable(entries.get(firstIndex)).stream().toList()));
+    }
+
+    @Override
+    public void releaseEntries(long checkpointIndex, long neededIndex) {
+        releasedIndex = checkpointIndex;
+        peerNeededIndex = neededIndex;
+    }
+
+    private long submitWrite(Runnable effect) {
+        unsyncedWrites.add(effect);
+        return ++writeSequence;
+    }
+}

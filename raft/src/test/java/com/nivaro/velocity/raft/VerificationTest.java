@@ -1,0 +1,135 @@
+package com.nivaro.velocity.raft;
+
+import static com.nivaro.velocity.raft.RecoveredLog.Condition.UNVERIFIED;
+import static com.nivaro.velocity.raft.RecoveredLog.Condition.VERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class VerificationTest {
+    private static final String COMMAND = "velocity node accept-data-loss";
+
+    @Test
+    void bootstrapsWhicheverReplicaRebootsAtWhicheverStep() {
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            for (int step = 0; step < 40; step++) {
+                TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
+                group.runForMillis(step);
+                group.getNode(nodeId).start(UNVERIFIED);
+                group.runForMillis(100);
+                group.commitValue(1);
+                assertThat(group.nodes).allMatch(node -> node.isMarkedVerified);
+            }
+        }
+    }
+
+    @Test
+    void copiesTheBestLogAfterAPowerLossOnAllNodes() {
+        TestGroup group = TestGroup.startGroup();
+        group.isolateNode(3);
+        group.commitValue(2);
+        group.isolateNode(1);
+        group.proposeValue(3);
+        group.runForMillis(2);
+        group.healLinks();
+        group.nodes.forEach(node -> node.start(UNVERIFIED));
+
+        group.commitValue(4);
+        group.runForMillis(50);
+        assertThat(group.nodes)
+                .allSatisfy(node -> assertThat(node.appliedValues).containsExactly(1, 2, 3, 4));
+    }
+
+    @Test
+    void electsNoOwnerWhileOnlyAnUnreachableNodeHoldsAnEntry() {
+        TestGroup group = TestGroup.startGroup();
+        group.isolateNode(3);
+        group.commitValue(2);
+        group.isolateNode(1);
+        group.getNode(2).startWithEmptyDisk();
+        group.runForMillis(3_000);
+        assertThat(group.findOwner()).isEmpty();
+        assertThat(group.getReplica(2).getRoleName()).isEqualTo("unverified");
+        assertThat(group.getReplica(2).getProblem()).contains("nodes [1]", COMMAND);
+        assertThat(group.getReplica(2).getFreshInstantNanos()).isEqualTo(RaftReplica.NEVER);
+
+        group.healLinks();
+        group.commitValue(3);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3);
+    }
+
+    @Test
+    void waitsForTheOperatorAfterTwoLostDisksAlsoAcrossRestarts() {
+        TestGroup group = TestGroup.startGroup();
+        group.getNode(1).startWithEmptyDisk();
+        group.getNode(2).startWithEmptyDisk();
+        group.runForMillis(1_000);
+        group.getNode(1).start(UNVERIFIED);
+        group.getNode(2).start(UNVERIFIED);
+        group.runForMillis(1_000);
+        assertThat(group.findOwner()).isEmpty();
+        assertThat(group.getReplica(1).getProblem()).contains("majority", COMMAND);
+
+        group.getReplica(1).acceptDataLoss();
+        group.commitValue(2);
+        group.runForMillis(100);
+        assertThat(group.nodes).allMatch(node -> node.isMarkedVerified && node.appliedValues.equals(List.of(1, 2)));
+    }
+
+    @Test
+    void excludesAReturningNodeWhoseEntriesTheOperatorGaveUp() {
+        TestGroup group = TestGroup.startGroup();
+        group.isolateNode(3);
+        group.commitValue(2);
+        group.isolateNode(1);
+        group.getNode(2).startWithEmptyDisk();
+        group.runForMillis(1_000);
+        group.getReplica(2).acceptDataLoss();
+        group.commitValue(3);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 3);
+
+        group.healLinks();
+        long round = group.getReplica(1).requestFreshnessRound();
+        group.runForMillis(1_000);
+        assertThat(group.getReplica(1).getProblem()).contains("empty its data directory");
+        assertThat(group.getReplica(1).getConfirmedRound()).isLessThan(round);
+
+        group.getNode(1).startWithEmptyDisk();
+        group.waitUntil(() -> group.getReplica(1).getConfirmedRound() > 0);
+        assertThat(group.getNode(1).appliedValues).containsExactly(1, 3);
+    }
+
+    @Test
+    void votesAtOnceAfterAProcessRestartWhileAnotherZoneIsDown() {
+        TestGroup group = TestGroup.startGroup();
+        group.getNode(1).isRunning = false;
+        group.getNode(2).start(VERIFIED);
+        group.commitValue(2);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2);
+    }
+
+    @Test
+    void doesNotCountAnAcknowledgementFromBeforeADiskWasLost() {
+        TestGroup group = TestGroup.startGroup();
+        group.isolateNode(3);
+        group.getNode(1).isDiskStalled = true;
+        group.proposeValue(2);
+        group.runForMillis(10);
+        group.getNode(2).startWithEmptyDisk();
+        group.getNode(2).isDiskStalled = true;
+        group.runForMillis(5);
+
+        group.getNode(1).isDiskStalled = false;
+        group.runForMillis(50);
+        assertThat(group.getNode(1).appliedValues).containsExactly(1);
+    }
+
+    @Test
+    void doesNotVoteInTheEpochThatItAdoptedDuringVerification() {
+        TestGroup group = TestGroup.startGroup();
+        group.getNode(2).startWithEmptyDisk();
+        group.waitUntil(() -> group.getNode(2).isMarkedVerified);
+        assertThat(HardState.decode(group.getNode(2).getHardState())).isEqualTo(new HardState(1, 2, false));
+    }
+}
