@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * Proves that a replica whose disk may be old, empty or damaged has recovered everything it once acknowledged.
  *
  * <p>The proof needs an answer to a fresh nonce from every other voter, a durable log at least as up to date as the
- * best reported, and no majority of lost disks unless every log is empty. See {@code journal/disk-verification.md}.
+ * best reported, and no majority of lost disks unless the cluster is new. See {@code journal/disk-verification.md}.
  */
 final class Verification {
     private static final String COMMAND = "`velocity node accept-data-loss`";
@@ -23,12 +23,17 @@ final class Verification {
     private final ReplicaContext context;
     private final Map<Integer, VerifyResponse> answers = new TreeMap<>();
     private final Map<Integer, Long> answerNanosByPeer = new TreeMap<>();
+
+    /** Once data loss is accepted, a peer that has been silent for this long is left out of the proof. */
+    private final long answerTimeoutNanos;
+
     private long retransmitNanos;
     private boolean isDataLossAccepted;
     private boolean isProven;
 
     Verification(ReplicaContext context) {
         this.context = context;
+        answerTimeoutNanos = 5 * context.options.electionTimeoutNanos();
     }
 
     void receiveResponse(int peerId, VerifyResponse response) {
@@ -65,7 +70,7 @@ final class Verification {
             context.peerIds.forEach(peerId -> context.send(peerId, request));
         }
         if (isDataLossAccepted) {
-            long oldestNanos = context.activeNanos - 5 * context.options.electionTimeoutNanos();
+            long oldestNanos = context.activeNanos - answerTimeoutNanos;
             answers.keySet().removeIf(peerId -> answerNanosByPeer.getOrDefault(peerId, 0L) < oldestNanos);
         }
         RaftLog log = context.log;
@@ -99,17 +104,17 @@ final class Verification {
     }
 
     private boolean hasEnoughAnswers() {
-        return isDataLossAccepted || answers.size() == context.peerIds.size();
+        return answers.size() == context.peerIds.size()
+                || (isDataLossAccepted && context.activeNanos >= answerTimeoutNanos);
     }
 
     private boolean hasLostMajority() {
         int lostMask = context.getHardState().isLost() ? context.ownMask : 0;
-        boolean hasEntries = context.log.getLastIndex() > 0;
         for (Map.Entry<Integer, VerifyResponse> answer : answers.entrySet()) {
             lostMask |= answer.getValue().isLost() ? context.configuration.getMask(answer.getKey()) : 0;
-            hasEntries |= answer.getValue().last().index() > 0;
         }
-        return hasEntries && context.configuration.isMajority(lostMask);
+        // The epoch is the highest reported. It is 0 only in a new cluster, where every disk is empty.
+        return context.getEpoch() > 0 && context.configuration.isMajority(lostMask);
     }
 
     private int findPeerAfter(LogPosition position) {

@@ -78,6 +78,17 @@ class VerificationTest {
     }
 
     @Test
+    void usesTheSurvivingLogWhenDataLossIsAcceptedBeforeAnyAnswer() {
+        TestGroup group = TestGroup.startGroup();
+        for (int nodeId = 1; nodeId <= 2; nodeId++) {
+            group.getNode(nodeId).startWithEmptyDisk();
+            group.getReplica(nodeId).acceptDataLoss();
+        }
+        group.commitValue(2);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2);
+    }
+
+    @Test
     void excludesAReturningNodeWhoseEntriesTheOperatorGaveUp() {
         TestGroup group = TestGroup.startGroup();
         group.isolateNode(3);

@@ -4,9 +4,11 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.Operation;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bind;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
@@ -134,6 +136,29 @@ class PromiseScenariosTest {
 
             scenario.cluster.findOwner(1).setFullDisk(false);
             assertThat(scenario.read(read, 3).values()).endsWith(20L, 100L);
+        }
+    }
+
+    @Test
+    void refusesWritesAfterTwoLostDisksUntilTheOperatorAcceptsDataLoss() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.append(scenario.createCharge(100));
+            scenario.runForMillis(50);
+            for (SimulatedNode node : scenario.cluster.getNodes().subList(0, 2)) {
+                node.cutPower();
+                node.getDisk().wipe();
+                node.start();
+            }
+            scenario.runForMillis(3_000);
+            Append charge = scenario.createCharge(20);
+            for (int nodeId = 1; nodeId <= SimulatedCluster.NODE_COUNT; nodeId++) {
+                assertThat(scenario.sendOnce(charge, nodeId)).isInstanceOf(Refusal.class);
+            }
+
+            for (int partition = 0; partition < ClusterSettings.DEFAULTS.partitionCount(); partition++) {
+                scenario.sendOnce(new Operation.AcceptDataLoss(scenario.findKey(partition)), 1);
+            }
+            assertThat(scenario.append(charge).values()).endsWith(2L, 120L);
         }
     }
 

@@ -89,10 +89,6 @@ final class Scenario implements AutoCloseable {
         return cluster.findOwner(partition).getId();
     }
 
-    int getOwnershipCount() {
-        return simulation.clients.getHistory().getOwnershipCount();
-    }
-
     @Override
     public void close() {
         try (simulation) {
