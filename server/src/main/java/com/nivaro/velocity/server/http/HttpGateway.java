@@ -65,7 +65,7 @@ public final class HttpGateway implements AutoCloseable {
                 .zone(zone)
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
-        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 3, 1, 4);
+        int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
         EventLoopGroup group =
                 NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
         ChannelFuture bindFuture = new ServerBootstrap()
