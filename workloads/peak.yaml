@@ -3,7 +3,7 @@
 
 seed: 1                        # fixes the traffic; event ids and verified keys are new in every run
 rate: 250000                   # authorizations per second, bursts included, with Poisson arrivals
-ramp_up: 2s                    # the rate rises from zero while the JIT compiles; not measured
+ramp_up: 5s                    # the rate stays low, then rises, while the JIT compiles; not measured
 warmup: 3s                     # at the full rate; not measured. 5m fills the window first
 duration: 60s                  # measured
 

@@ -9,10 +9,15 @@ import java.util.concurrent.locks.LockSupport;
 
 /** One thread's part of the traffic: a Poisson process that never waits for an answer. Ends early if interrupted. */
 final class Sender implements Runnable {
-    /** Requests that fall due during one park are sent together, which costs fewer system calls. */
+    /** Requests that fall due during one park are sent together through one client, which costs fewer system calls. */
     private static final long MIN_PARK_NANOS = 100_000;
 
-    private static final double INITIAL_RATE_SHARE = 0.01;
+    /** High enough to trigger the JIT's optimizing compiler within a second, and low enough to leave it the CPU. */
+    private static final double MAX_INITIAL_RATE = 15_000;
+
+    /** Later arrivals of the ramp-up are dropped, so that interpreted code leaves no backlog for the measurement. */
+    private static final long MAX_RAMP_UP_DELAY_NANOS = 20_000_000;
+
     private static final double RECENT_CHARGE_SECONDS = 5;
     private static final int MAX_CHARGE_PICK_COUNT = 16;
 
@@ -30,6 +35,7 @@ final class Sender implements Runnable {
     private final PriorityQueue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
     private long transactionCount;
     private int clientIndex;
+    private long clientSwitchNanos;
 
     private record Retry(long dueNanos, Request<?> request, Series series) {}
 
@@ -58,11 +64,12 @@ final class Sender implements Runnable {
         double meanIntervalNanos = 1e9 * senderCount / (workload.rate() * requestsPerAuthorization);
         double rampUpNanos = (double) workload.rampUp().toNanos();
         long abandonNanos = endNanos + workload.timeout().toNanos();
+        double initialRateShare = Math.min(0.5, MAX_INITIAL_RATE / workload.rate());
         double arrivalNanos = 0;
         // Candidates arrive at the full rate; during the ramp-up only a rising share of them is sent.
         while ((arrivalNanos += random.nextExponential() * meanIntervalNanos) < (double) endNanos) {
             double progress = (arrivalNanos + 1) / (rampUpNanos + 1);
-            if (random.nextDouble() < INITIAL_RATE_SHARE + progress * progress
+            if (random.nextDouble() < initialRateShare + progress * progress * progress * progress
                     && !sendArrival((long) arrivalNanos, abandonNanos)) {
                 return;
             }
@@ -81,7 +88,14 @@ final class Sender implements Runnable {
         if (nowNanos > abandonNanos || Thread.currentThread().isInterrupted()) {
             return false;
         }
-        clientIndex = (clientIndex + zoneCount) % clientCount;
+        if (nowNanos - dueNanos > MAX_RAMP_UP_DELAY_NANOS
+                && dueNanos < workload.rampUp().toNanos()) {
+            return true;
+        }
+        if (nowNanos >= clientSwitchNanos) {
+            clientIndex = (clientIndex + zoneCount) % clientCount;
+            clientSwitchNanos = nowNanos + MIN_PARK_NANOS;
+        }
         double choice = random.nextDouble() * requestsPerAuthorization - 1;
         if (choice < 0) {
             sendAuthorization(dueNanos, nowNanos);
