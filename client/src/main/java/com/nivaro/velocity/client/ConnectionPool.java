@@ -72,14 +72,16 @@ final class ConnectionPool {
 
     void requestFlush(Connection connection) {
         unflushedConnections.add(connection);
-        dispatcher.requestFlush();
     }
 
-    void flush() {
+    /** Returns the number of connections that had output. */
+    int flush() {
+        int flushedCount = unflushedConnections.size();
         Connection connection;
         while ((connection = unflushedConnections.poll()) != null) {
             connection.flush();
         }
+        return flushedCount;
     }
 
     void close() {

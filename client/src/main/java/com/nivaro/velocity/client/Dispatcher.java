@@ -29,17 +29,15 @@ final class Dispatcher {
     private final EventLoop eventLoop;
     private final ConnectionPool pool;
     private final AtomicInteger inFlightCount;
-    private final Runnable flushScheduler;
     private final RequestTable table = new RequestTable(System.nanoTime());
     private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
     private final AttemptBudget overloadRetryBudget = new AttemptBudget(10_000);
     private @Nullable ScheduledFuture<?> timer;
     private long timerNanos = Long.MAX_VALUE;
 
-    Dispatcher(EventLoop eventLoop, ClientOptions options, AtomicInteger inFlightCount, Runnable flushScheduler) {
+    Dispatcher(EventLoop eventLoop, ClientOptions options, AtomicInteger inFlightCount) {
         this.eventLoop = eventLoop;
         this.inFlightCount = inFlightCount;
-        this.flushScheduler = flushScheduler;
         pool = new ConnectionPool(this, eventLoop, options);
     }
 
@@ -49,10 +47,6 @@ final class Dispatcher {
 
     ConnectionPool getPool() {
         return pool;
-    }
-
-    void requestFlush() {
-        flushScheduler.run();
     }
 
     void addRequest(Request<?> request, long nowNanos) {

@@ -2,8 +2,6 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
-import io.netty.channel.EventLoop;
-import io.netty.channel.EventLoopGroup;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
@@ -18,8 +16,9 @@ final class Submitter {
     /** Responses are read between two batches of this size. */
     private static final int MAX_BATCH_SIZE = 2048;
 
-    private final EventLoopGroup group;
-    private final EventLoop eventLoop;
+    private static final int MAX_WRITES_PER_SECOND = 12_000;
+
+    private final PacedEventLoop eventLoop;
     private final Dispatcher dispatcher;
     private final int maxInFlight;
     private final AtomicInteger inFlightCount = new AtomicInteger();
@@ -27,17 +26,15 @@ final class Submitter {
     /** Bounded by {@code inFlightCount}. */
     private final Queue<Request<?>> queue = new MpscUnboundedAtomicArrayQueue<>(1024);
 
-    private final AtomicBoolean drainScheduled = new AtomicBoolean();
-    private final Runnable drainTask = this::drainQueue;
+    private final AtomicBoolean wakeUpRequested = new AtomicBoolean();
 
     /** Set by the I/O thread when it stops consuming {@code queue}. */
     private volatile boolean stopped;
 
     Submitter(ClientOptions options) {
         maxInFlight = options.maxInFlight();
-        group = NettyTransport.createEventLoopGroup(1, options.threadFactory());
-        eventLoop = group.next();
-        dispatcher = new Dispatcher(eventLoop, options, inFlightCount, this::scheduleDrain);
+        eventLoop = new PacedEventLoop(options.threadFactory(), MAX_WRITES_PER_SECOND, this::sendRequests);
+        dispatcher = new Dispatcher(eventLoop, options, inFlightCount);
         eventLoop.execute(dispatcher.getPool()::start);
     }
 
@@ -64,7 +61,9 @@ final class Submitter {
             return request;
         }
         queue.add(request);
-        scheduleDrain();
+        if (!wakeUpRequested.get() && wakeUpRequested.compareAndSet(false, true)) {
+            runOnIoThread(() -> {});
+        }
         if (stopped) {
             failQueuedRequests();
         }
@@ -76,16 +75,10 @@ final class Submitter {
             stopped = true;
             dispatcher.close();
             failQueuedRequests();
-            group.shutdownGracefully(0, 1, TimeUnit.SECONDS);
+            eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
         });
         if (!isIoThread()) {
-            group.terminationFuture().awaitUninterruptibly();
-        }
-    }
-
-    private void scheduleDrain() {
-        if (!drainScheduled.get() && drainScheduled.compareAndSet(false, true)) {
-            runOnIoThread(drainTask);
+            eventLoop.terminationFuture().awaitUninterruptibly();
         }
     }
 
@@ -99,22 +92,21 @@ final class Submitter {
         }
     }
 
-    private void drainQueue() {
+    /** Runs in every iteration of the event loop, and returns its next deadline. */
+    private long sendRequests() {
         if (stopped) {
-            return;
+            return Long.MAX_VALUE;
         }
+        // A producer that saw the flag set has already added its request, so the loop below finds it.
+        wakeUpRequested.set(false);
         long nowNanos = System.nanoTime();
         Request<?> request;
-        for (int count = 0; count < MAX_BATCH_SIZE && (request = queue.poll()) != null; count++) {
+        int count = 0;
+        for (; count < MAX_BATCH_SIZE && (request = queue.poll()) != null; count++) {
             dispatcher.addRequest(request, nowNanos);
         }
-        dispatcher.getPool().flush();
-        // A producer that saw the flag set has already added its request, so the check below finds it.
-        drainScheduled.set(false);
-        if (!queue.isEmpty() && drainScheduled.compareAndSet(false, true)) {
-            // Unlike execute, schedule lets the event loop poll its sockets first.
-            eventLoop.schedule(drainTask, 0, TimeUnit.NANOSECONDS);
-        }
+        eventLoop.recordWrites(dispatcher.getPool().flush());
+        return count == MAX_BATCH_SIZE ? nowNanos : Long.MAX_VALUE;
     }
 
     /** Synchronized because the queue allows one consumer at a time. */

@@ -54,11 +54,14 @@ final class ClientConnections {
         }
     }
 
-    void flushResponses() {
+    /** Returns the number of connections that had responses. */
+    int flushResponses() {
+        int flushedCount = dirtyConnections.size();
         for (ClientConnection connection : dirtyConnections) {
             connection.flushResponses();
         }
         dirtyConnections.clear();
+        return flushedCount;
     }
 
     void closeSlowClients(long nowNanos) {

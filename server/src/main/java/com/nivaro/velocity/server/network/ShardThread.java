@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.network;
 
+import com.nivaro.velocity.client.PacedEventLoop;
 import com.nivaro.velocity.engine.EngineOptions;
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.Shard;
@@ -14,6 +15,7 @@ import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import io.netty.channel.Channel;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -41,12 +43,14 @@ public final class ShardThread implements ShardHost {
     private static final long SERVING_VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long CHECKPOINT_REQUEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+    private static final int MAX_WRITES_PER_SECOND = 10_000;
+
     private record PeerShard(int nodeId, int shardIndex) {}
 
     private final int shardIndex;
     private final NetworkContext context;
     private final NodeResources resources;
-    private final ShardEventLoop loop;
+    private final PacedEventLoop loop;
     private final ShardLog log;
     private final ShardMailbox mailbox;
     private final ClientConnections clients;
@@ -67,7 +71,8 @@ public final class ShardThread implements ShardHost {
         this.context = context;
         this.resources = resources;
         NodeConfig config = context.config();
-        loop = new ShardEventLoop("shard-" + shardIndex, this::runIteration);
+        loop = new PacedEventLoop(
+                new DefaultThreadFactory("shard-" + shardIndex), MAX_WRITES_PER_SECOND, this::runIterationOrHalt);
         // The empty task only wakes the loop, which reads the durable sequence in every iteration.
         log = wal.openShard(this::executeTask, () -> offerTask(() -> {}));
         mailbox = new ShardMailbox(this::executeTask, frame -> getShard().receivePeerFrame(frame));
@@ -216,6 +221,15 @@ public final class ShardThread implements ShardHost {
         });
     }
 
+    private long runIterationOrHalt() {
+        try {
+            return runIteration();
+        } catch (RuntimeException | Error failure) {
+            FatalErrors.haltProcess(Thread.currentThread(), failure);
+            throw failure;
+        }
+    }
+
     private long runIteration() {
         if (shard == null || loop.isShuttingDown()) {
             return Long.MAX_VALUE;
@@ -233,9 +247,10 @@ public final class ShardThread implements ShardHost {
         long deadlineNanos = shard.poll();
         log.submitBatch();
         for (PeerLink link : links) {
+            loop.recordWrites(link.getBuffer().isEmpty() ? 0 : 1);
             deadlineNanos = Math.min(deadlineNanos, link.flushLink(nowNanos));
         }
-        clients.flushResponses();
+        loop.recordWrites(clients.flushResponses());
         for (int index = 0; index < shardBuffers.length; index++) {
             if (!shardBuffers[index].isEmpty()) {
                 allShards.get(index).mailbox.sendFrames(shardBuffers[index]);
