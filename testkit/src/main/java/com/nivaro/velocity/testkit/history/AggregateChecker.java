@@ -6,12 +6,13 @@ import java.util.HashMap;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.IntUnaryOperator;
 
 /**
  * Compares the answers of one key name with the model: the count and spend of the key's events that are at or before
  * the reflected offset of their partition, and whose time is greater than {@code as_of} minus the window. The expected
- * values are accumulated one partition at a time, which bounds the memory of the check.
+ * values are accumulated per partition, which bounds the memory of the check.
  */
 final class AggregateChecker {
     private final EventTable events;
@@ -20,10 +21,10 @@ final class AggregateChecker {
     private final long windowMillis;
     private final OrderChecker orderChecker;
     private final Map<Integer, int[]> answerRowsByKey = new HashMap<>();
-    private final long[] expectedCounts;
-    private final long[] expectedSpends;
-    private final TimeSums counts;
-    private final TimeSums spends;
+    private final AtomicLongArray expectedCounts;
+    private final AtomicLongArray expectedSpends;
+    private final long minTimeMillis;
+    private final long maxTimeMillis;
 
     AggregateChecker(
             EventTable events,
@@ -40,25 +41,26 @@ final class AggregateChecker {
                 answers.streamRows().toArray(),
                 answers::getKey,
                 rows -> answerRowsByKey.put(answers.getKey(rows[0]), rows));
-        expectedCounts = new long[answers.getRowCount()];
-        expectedSpends = new long[answers.getRowCount()];
+        expectedCounts = new AtomicLongArray(answers.getRowCount());
+        expectedSpends = new AtomicLongArray(answers.getRowCount());
         LongSummaryStatistics times =
                 events.streamRows().mapToLong(events::getTimeMillis).summaryStatistics();
-        long minTimeMillis = times.getCount() == 0 ? 0 : times.getMin();
-        long maxTimeMillis = times.getCount() == 0 ? 0 : times.getMax();
-        counts = new TimeSums(minTimeMillis, maxTimeMillis);
-        spends = new TimeSums(minTimeMillis, maxTimeMillis);
+        minTimeMillis = times.getCount() == 0 ? 0 : times.getMin();
+        maxTimeMillis = times.getCount() == 0 ? 0 : times.getMax();
     }
 
-    /** Adds the acknowledged events of one partition to the expected values. */
+    /** Adds the acknowledged events of one partition to the expected values. Thread-safe. */
     void addPartition(int partition, int[] eventRows) {
+        TimeSums counts = new TimeSums(minTimeMillis, maxTimeMillis);
+        TimeSums spends = new TimeSums(minTimeMillis, maxTimeMillis);
         int[] rowsWithAnswers = Arrays.stream(eventRows)
                 .filter(row -> answerRowsByKey.containsKey(keyOfEvent.applyAsInt(row)))
                 .toArray();
-        Rows.forEachGroup(rowsWithAnswers, keyOfEvent::applyAsInt, rows -> addEventsOfKey(partition, rows));
+        Rows.forEachGroup(
+                rowsWithAnswers, keyOfEvent::applyAsInt, rows -> addEventsOfKey(partition, rows, counts, spends));
     }
 
-    private void addEventsOfKey(int partition, int[] unsortedEventRows) {
+    private void addEventsOfKey(int partition, int[] unsortedEventRows, TimeSums counts, TimeSums spends) {
         WriteSequence sequence = new WriteSequence(events, unsortedEventRows);
         int[] eventRows = sequence.getRows();
         int[] answerRows = Objects.requireNonNull(answerRowsByKey.get(keyOfEvent.applyAsInt(eventRows[0])));
@@ -66,19 +68,19 @@ final class AggregateChecker {
         for (int row : Rows.sortRows(answerRows, answerRow -> answers.getReflectedOffset(answerRow, partition))) {
             long offset = answers.getReflectedOffset(row, partition);
             while (addedCount < eventRows.length && events.getOffset(eventRows[addedCount]) <= offset) {
-                addToSums(eventRows[addedCount++], 1);
+                addToSums(eventRows[addedCount++], 1, counts, spends);
             }
-            long lowerEdgeMillis = answers.getAnswer(row).asOfMillis() - windowMillis;
-            expectedCounts[row] += counts.getSumAfter(lowerEdgeMillis);
-            expectedSpends[row] += spends.getSumAfter(lowerEdgeMillis);
+            long lowerEdgeMillis = answers.getAsOfMillis(row) - windowMillis;
+            expectedCounts.addAndGet(row, counts.getSumAfter(lowerEdgeMillis));
+            expectedSpends.addAndGet(row, spends.getSumAfter(lowerEdgeMillis));
             orderChecker.checkFreshness(answers, row, sequence, offset);
         }
         for (int index = 0; index < addedCount; index++) {
-            addToSums(eventRows[index], -1);
+            addToSums(eventRows[index], -1, counts, spends);
         }
     }
 
-    private void addToSums(int eventRow, long sign) {
+    private void addToSums(int eventRow, long sign, TimeSums counts, TimeSums spends) {
         long timeMillis = events.getTimeMillis(eventRow);
         counts.add(timeMillis, sign);
         spends.add(timeMillis, sign * events.getAmount(eventRow));
@@ -92,12 +94,13 @@ final class AggregateChecker {
         answers.streamRows().forEach(row -> {
             orderChecker.checkBounds(answers, row);
             AggregateAnswer answer = answers.getAnswer(row);
-            if ((answer.count() != expectedCounts[row] || answer.spend() != expectedSpends[row])
+            if ((answer.count() != expectedCounts.get(row) || answer.spend() != expectedSpends.get(row))
                     && !unresolvedKeys.get(answer.key())) {
                 violations.add(
                         ViolationKind.WRONG_AGGREGATES,
                         () -> "%s, but the model has count=%d, spend=%d"
-                                .formatted(answers.describeAnswer(row), expectedCounts[row], expectedSpends[row]));
+                                .formatted(
+                                        answers.describeAnswer(row), expectedCounts.get(row), expectedSpends.get(row)));
             }
         });
     }

@@ -78,7 +78,7 @@ final class AnswerTable {
                         ? null
                         : new Position(minimumPartition, table.get(row, MINIMUM_EPOCH), table.get(row, MINIMUM_OFFSET)),
                 new Position(getPartition(row), table.get(row, EPOCH), getOffset(row)),
-                table.get(row, AS_OF_MILLIS),
+                getAsOfMillis(row),
                 table.get(row, IS_STALE) != 0,
                 table.get(row, STALENESS_MILLIS),
                 table.get(row, COUNT),
@@ -95,6 +95,10 @@ final class AnswerTable {
 
     long getOffset(int row) {
         return table.get(row, OFFSET);
+    }
+
+    long getAsOfMillis(int row) {
+        return table.get(row, AS_OF_MILLIS);
     }
 
     int getSourceCount() {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.history;
 import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * The record of one run. It must contain every event of each key for which it has an answer, and every refund of each
@@ -79,7 +80,7 @@ public final class History implements AutoCloseable {
         int[][] refundRows = splitAcknowledgedRows(refunds);
         int[][] cardAnswerRows =
                 Rows.splitByPartition(cardAnswers.streamRows(), cardAnswers::getPartition, options.partitionCount());
-        for (int partition = 0; partition < options.partitionCount(); partition++) {
+        IntStream.range(0, options.partitionCount()).parallel().forEach(partition -> {
             List<WriteSequence> sequences = List.of(
                     new WriteSequence(events, eventRows[partition]), new WriteSequence(refunds, refundRows[partition]));
             for (WriteSequence sequence : sequences) {
@@ -91,7 +92,7 @@ public final class History implements AutoCloseable {
             for (AggregateChecker checker : aggregateCheckers) {
                 checker.addPartition(partition, eventRows[partition]);
             }
-        }
+        });
         aggregateCheckers.forEach(checker -> checker.checkAnswers(violations));
         new RefundChecker(refunds, violations).checkRefunds();
     }

@@ -2,50 +2,61 @@ package com.nivaro.velocity.testkit.load;
 
 import java.util.Comparator;
 import java.util.concurrent.atomic.AtomicLongArray;
-import java.util.concurrent.atomic.AtomicReferenceArray;
-import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 
-/** Finds the longest measured time in which some partition acknowledged no authorization. Thread-safe. */
+/**
+ * Finds the longest measured time in which some partition acknowledged no authorization. Thread-safe.
+ *
+ * <p>A gap is packed into one number, length first, so that keeping the longest needs no branch. The JIT would treat
+ * such a branch as never taken, and deoptimize the I/O threads at each new maximum.
+ */
 final class GapTracker {
     /** A partition's latest acknowledgement is stored at most this often, to keep its cache line shared. */
     private static final long RESOLUTION_NANOS = 250_000;
 
-    private static final BinaryOperator<Gap> LONGER_GAP =
-            BinaryOperator.maxBy(Comparator.comparingLong(Gap::lengthNanos));
+    private static final long LENGTH_UNIT_NANOS = 100_000;
+    private static final long START_UNIT_NANOS = 10_000_000;
+    private static final int START_BITS = 28;
 
     private final long startNanos;
     private final long endNanos;
-    private final long[] startNanosByPhase;
     private final AtomicLongArray latestNanosByPartition;
-    private final AtomicReferenceArray<Gap> longestGapByPhase =
-            new AtomicReferenceArray<>(new Gap[] {new Gap(0, 0, 0), new Gap(0, 0, 0)});
+    private final AtomicLongArray packedGapByPartition;
 
     record Gap(int partition, long startNanos, long lengthNanos) {}
 
     GapTracker(int partitionCount, long startNanos, long endNanos) {
         this.startNanos = startNanos;
         this.endNanos = endNanos;
-        startNanosByPhase = new long[] {startNanos, 0};
         latestNanosByPartition = new AtomicLongArray(partitionCount);
+        packedGapByPartition = new AtomicLongArray(partitionCount);
     }
 
     void recordAcknowledgement(int partition, long nowNanos) {
         if (nowNanos - latestNanosByPartition.get(partition) >= RESOLUTION_NANOS) {
-            int phase = SeriesRecorder.findPhase(nowNanos, startNanos);
             long previousNanos = latestNanosByPartition.getAndAccumulate(partition, nowNanos, Math::max);
-            long gapStartNanos = Math.max(previousNanos, startNanosByPhase[phase]);
-            Gap gap = new Gap(partition, gapStartNanos, Math.min(nowNanos, endNanos) - gapStartNanos);
-            if (gap.lengthNanos() > longestGapByPhase.get(phase).lengthNanos()) {
-                longestGapByPhase.accumulateAndGet(phase, gap, LONGER_GAP);
-            }
+            long gapStartNanos = Math.max(previousNanos, startNanos);
+            // Negative outside the measurement.
+            long lengthNanos = Math.min(nowNanos, endNanos) - gapStartNanos;
+            long packedGap = (lengthNanos / LENGTH_UNIT_NANOS) << START_BITS | (gapStartNanos / START_UNIT_NANOS);
+            packedGapByPartition.getAndAccumulate(partition, packedGap, Math::max);
         }
     }
 
     /** Returns the longest gap once the run has ended, including those of partitions that never recovered. */
     Gap findLongestGap() {
-        for (int partition = 0; partition < latestNanosByPartition.length(); partition++) {
-            recordAcknowledgement(partition, endNanos);
-        }
-        return longestGapByPhase.get(SeriesRecorder.MEASURED_PHASE);
+        return IntStream.range(0, packedGapByPartition.length())
+                .mapToObj(this::findLongestGap)
+                .max(Comparator.comparingLong(Gap::lengthNanos))
+                .orElseThrow();
+    }
+
+    private Gap findLongestGap(int partition) {
+        recordAcknowledgement(partition, endNanos);
+        long packedGap = packedGapByPartition.get(partition);
+        return new Gap(
+                partition,
+                (packedGap & ((1L << START_BITS) - 1)) * START_UNIT_NANOS,
+                (packedGap >>> START_BITS) * LENGTH_UNIT_NANOS);
     }
 }

@@ -7,10 +7,9 @@ import org.HdrHistogram.Recorder;
 
 /** One distribution, in microseconds. Any thread records; one thread at a time collects. */
 final class SeriesRecorder {
-    static final int MEASURED_PHASE = 0;
-
     private static final long MAX_MICROS = TimeUnit.HOURS.toMicros(1);
     private static final int SIGNIFICANT_DIGITS = 3;
+    private static final int MEASURED = 0;
 
     private final long measurementStartNanos;
     private final long limitNanos;
@@ -30,21 +29,14 @@ final class SeriesRecorder {
         return new Histogram(MAX_MICROS, SIGNIFICANT_DIGITS);
     }
 
-    /**
-     * Returns {@link #MEASURED_PHASE}, or 1 before the measurement. Both phases run the same code, because a branch that
-     * is first taken when the measurement starts would deoptimize the data path at that moment.
-     */
-    static int findPhase(long nanos, long measurementStartNanos) {
-        return (int) ((nanos - measurementStartNanos) >>> (Long.SIZE - 1));
-    }
-
     private static Recorder createRecorder() {
         return new Recorder(MAX_MICROS, SIGNIFICANT_DIGITS);
     }
 
     /** Records a value of the request that was due at {@code intendedNanos}, and returns whether it is late. */
     boolean recordValue(long intendedNanos, long valueNanos) {
-        int phase = findPhase(intendedNanos, measurementStartNanos);
+        // A branch would first be taken when the measurement starts, and deoptimize the data path at that moment.
+        int phase = (int) ((intendedNanos - measurementStartNanos) >>> (Long.SIZE - 1));
         recorderByPhase[phase].recordValue(Math.clamp(valueNanos / 1000, 0, MAX_MICROS));
         if (valueNanos <= limitNanos) {
             return false;
@@ -59,7 +51,7 @@ final class SeriesRecorder {
             intervalByPhase[phase] = recorderByPhase[phase].getIntervalHistogram(intervalByPhase[phase]);
             interval.add(intervalByPhase[phase]);
         }
-        measured.add(intervalByPhase[MEASURED_PHASE]);
+        measured.add(intervalByPhase[MEASURED]);
     }
 
     Histogram getMeasured() {
@@ -67,6 +59,6 @@ final class SeriesRecorder {
     }
 
     long getMeasuredLateCount() {
-        return lateCountByPhase.get(MEASURED_PHASE);
+        return lateCountByPhase.get(MEASURED);
     }
 }
