@@ -4,6 +4,8 @@ import static com.nivaro.velocity.raft.RecoveredLog.Condition.UNVERIFIED;
 import static com.nivaro.velocity.raft.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -134,6 +136,19 @@ class VerificationTest {
         group.getNode(1).isDiskStalled = false;
         group.runForMillis(50);
         assertThat(group.getNode(1).appliedValues).containsExactly(1);
+    }
+
+    @Test
+    void doesNotCountAVoteThatArrivesAfterTheNonceOfItsVoter() {
+        TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
+        group.isLinkCut = (from, to) -> from == 3 && group.getReplica(1).getEpoch() > 0;
+        group.waitUntil(() -> group.getReplica(2).getEpoch() == 1);
+        ByteWriter nonce = new ByteWriter();
+        new Message.VerifyRequest(0, 42).write(nonce);
+        group.getReplica(1).receiveMessage(2, new ByteReader(nonce.toByteArray()), group.nowNanos);
+
+        group.runForMillis(100);
+        assertThat(group.findOwner()).isEmpty();
     }
 
     @Test

@@ -1,0 +1,58 @@
+# The deterministic simulator
+
+## Problem
+
+The failures that matter need three or four events within a few milliseconds, such as a commit, a wiped disk and a cut. Real
+processes reach perhaps one fault a second and cannot repeat a run. `docs/simulator.md` describes the result.
+
+## Choices
+
+| Question | Chosen | Why not the alternative |
+|---|---|---|
+| What runs for real | `Shard` and everything below it, through the client protocol | Raft alone would miss latches, checkpoints, the outbox and read proofs |
+| What the model knows | Only requests and responses, plus which log entries each disk has synced | Reading the replicas' state would share their mistakes |
+| When a request counts as sent and answered | When it reaches the node, and when the response leaves | Client-side times are later and earlier by the network delay, which hides small violations |
+| Checking order | By the reported positions, after all writes are resolved | A search for a linearization is exponential, and unnecessary when every answer has a position |
+| Run length | 2.5 s, with a burst of requests around each fault | Steady traffic would leave most faults with nothing in flight |
+
+## Result
+
+At commit `463196a`, seeds 1 to 100,000 passed in 128 s on 8 threads of a shared 32-core machine (781 seeds/s; earlier runs under
+more load made 177 to 608). They held 834,367 faults, 45,202 wiped and 45,122 restored disks, 758,888 ownerships, 135,244 checkpoint
+transfers and 31 million checked answers.
+
+No seed has failed on the product's code, which was not expected and says little by itself. The defects below are the evidence
+that the checks can fail.
+
+## Deliberate defects
+
+Each was introduced alone at the same commit, and run from seed 1 until about 10 seeds had failed, or 5,000 had passed.
+
+| Defect | First failing seed | Caught by | Also, in later seeds | Failing share |
+|---|---|---|---|---|
+| **A follower acknowledges before fsync** | 1 | `P2_DURABLE_IN_TWO_ZONES` | | 16 of 17 |
+| **The owner answers a read without a follower's confirmation** | 25 | `P6_STALENESS_BOUND` | `P6_REAL_TIME_ORDER` | 10 of 236 |
+| **An unverified replica votes** | 13 | `LIVENESS` | `P6_ONE_OWNER_PER_EPOCH`, `P1_ONE_EFFECT_PER_EVENT`, `P1_ONE_OUTCOME_PER_KEY` | 12 of 81 |
+| **A delta is repeated when batches overlap** | 2 | `P3_EXACT_MERCHANT_VALUES` | | 12 of 23 |
+| **A decision skips the idempotency check** | 1 | `P1_ONE_OUTCOME_PER_KEY` | | 17 of 17 |
+| An append skips deduplication | 1 | `P1_ONE_EFFECT_PER_EVENT` | | 17 of 17 |
+| The owner counts itself before fsync | 3 | `P2_DURABLE_IN_TWO_ZONES` | | 14 of 24 |
+| A new owner proves rounds before it commits in its epoch | 4 | `P6_REAL_TIME_ORDER` | `P6_STALENESS_BOUND` | 11 of 29 |
+| A consistent disk is trusted after a reboot | 12 | `LIVENESS` | `P3_ACKNOWLEDGED_IS_STORED`, `P6_STALENESS_BOUND` | 10 of 157 |
+| Verification does not wait to catch up | 12 | `LIVENESS` | P2, P4, P6 | 10 of 146 |
+| Acknowledgements of an unverified replica count | 25 | `LIVENESS` | P1, P2, P6 | 11 of 384 |
+| An answer to an old nonce is accepted | 100 | `LIVENESS` | P2, P3 | 10 of 2,897 |
+| A round number from before a restart is accepted | 258 | `P6_STALENESS_BOUND` | `P6_REAL_TIME_ORDER` | 10 of 2,194 |
+| The owner keeps a replica's acknowledgements after its nonce | none in 5,000 | | | |
+| A candidate keeps a replica's vote after its nonce | none in 5,000 | | | |
+| A verified replica votes in the epoch that it adopted | none in 5,000 | | | |
+
+A lost commit can show as `LIVENESS`: a replica whose committed entries are contradicted stops following, and the history is
+checked only once all nodes serve. The last three defects have directed tests in `VerificationTest` instead.
+
+## A wrong guess
+
+Overlapping simple faults were expected to reach every case. They did not. With only those, three defects passed 1,500 seeds
+(unverified acknowledgements, old nonces, old round numbers), and the unconfirmed read failed only 4 of them, first at seed 352:
+CheckQuorum deposes a cut-off owner before its successor is elected, and a paused one hears the news as it resumes. Two faults were
+added, and give the figures above: an owner that resumes with no news of its successor, and the replay of frames from before a restart.
