@@ -49,6 +49,10 @@ class EndToEndTest {
                         .at("/outcome")
                         .asString())
                 .isEqualTo("approved");
+        // Each new client replaces its seed connections while their answers are still arriving.
+        for (int attempt = 0; attempt < 20; attempt++) {
+            assertThat(runCommand("status", directory).getOutput()).doesNotContain("unreachable");
+        }
         assertThat(runCommand("checkpoint", directory).getOutput()).contains("checkpointed");
 
         LocalCluster cluster = new LocalCluster(directory);

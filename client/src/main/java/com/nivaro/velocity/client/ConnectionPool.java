@@ -177,7 +177,8 @@ final class ConnectionPool {
                 routes[partition].connections[index] = connections.get(layout.getShardIndex(partition, shardCount));
             }
         }
-        connections.forEach(Connection::open);
+        // A new socket can reuse the descriptor of one just closed, whose events are still in the current epoll batch.
+        eventLoop.execute(() -> connections.forEach(Connection::open));
     }
 
     private void forEachConnection(Consumer<Connection> action) {
