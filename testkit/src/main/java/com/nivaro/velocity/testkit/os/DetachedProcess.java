@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.os;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.File;
+import java.io.FileInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,6 +26,7 @@ public record DetachedProcess(long pid, String identifyingText) {
     private static final int SIGCONT = 18;
     private static final int SIGSTOP = 19;
     private static final Duration EXIT_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_PROC_FILE_BYTES = 256 * 1024;
     private static final int LOG_TAIL_BYTES = 2000;
 
     public static DetachedProcess getCurrentProcess() {
@@ -61,8 +63,10 @@ public record DetachedProcess(long pid, String identifyingText) {
 
     public boolean isRunning() {
         // The command line is empty during exec, and during exit while the process still holds its ports and locks.
-        Polling.waitUntil(EXIT_TIMEOUT, () -> !readProcFile("cmdline").isEmpty() || hasExited());
-        return readProcFile("cmdline").contains(identifyingText);
+        StringBuilder commandLine = new StringBuilder();
+        Polling.waitUntil(
+                EXIT_TIMEOUT, () -> !commandLine.append(readProcFile("cmdline")).isEmpty() || hasExited());
+        return commandLine.toString().contains(identifyingText);
     }
 
     /** Sends SIGKILL and waits for the exit. */
@@ -126,9 +130,11 @@ public record DetachedProcess(long pid, String identifyingText) {
                 || (state.startsWith("Z") && readStatusField("Threads").equals("1"));
     }
 
+    // One system call, because an exec between two would leave only a prefix of the command line.
     private String readProcFile(String name) {
-        try {
-            return new String(Files.readAllBytes(Path.of("/proc", Long.toString(pid), name)), UTF_8);
+        try (InputStream input = new FileInputStream("/proc/%d/%s".formatted(pid, name))) {
+            byte[] buffer = new byte[MAX_PROC_FILE_BYTES];
+            return new String(buffer, 0, Math.max(0, input.read(buffer)), UTF_8);
         } catch (IOException processIsGone) {
             return "";
         }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -31,6 +33,21 @@ class DetachedProcessTest {
         assertThat(exitedProcess.isRunning()).isFalse();
         exitedProcess.killProcess();
         assertThat(process.isRunning()).isTrue();
+    }
+
+    @Test
+    void countsAsRunningWhileItReplacesItsProgram(@TempDir Path directory) {
+        Path logFile = directory.resolve("exec.log");
+        List<String> command = new ArrayList<>(Collections.nCopies(200, "env"));
+        command.addAll(List.of("tail", "-f", logFile.toString()));
+        DetachedProcess chain = new DetachedProcess(DetachedProcess.startProcess(command, logFile), logFile.toString());
+        try {
+            for (int attempt = 0; attempt < 200; attempt++) {
+                assertThat(chain.isRunning()).isTrue();
+            }
+        } finally {
+            ProcessHandle.of(chain.pid()).ifPresent(ProcessHandle::destroyForcibly);
+        }
     }
 
     @Test
