@@ -41,6 +41,10 @@
           <systemPropertyVariables>
             <velocity.home>${project.basedir}/..</velocity.home>
           </systemPropertyVariables>
+          <environmentVariables>
+            <!-- Nodes that live for seconds start faster without the optimizing compiler. -->
+            <VELOCITY_NODE_JAVA_OPTIONS>-XX:TieredStopAtLevel=1</VELOCITY_NODE_JAVA_OPTIONS>
+          </environmentVariables>
         </configuration>
       </plugin>
     </plugins>
