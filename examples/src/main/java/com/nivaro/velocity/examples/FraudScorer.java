@@ -1,0 +1,87 @@
+package com.nivaro.velocity.examples;
+
+import com.nivaro.velocity.client.Aggregates;
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+
+/** Records each authorization and scores it on the last five minutes of its card and its merchant. */
+public final class FraudScorer {
+    private static final String STREAM = "transactions";
+    private static final long MAX_CARD_COUNT = 5;
+    private static final long MAX_CARD_SPEND_CENTS = 200_000;
+    private static final long MIN_CARD_TESTING_COUNT = 8;
+    private static final long MAX_CARD_TESTING_MEAN_CENTS = 200;
+
+    private final VelocityClient client;
+
+    public FraudScorer(VelocityClient client) {
+        this.client = client;
+    }
+
+    /**
+     * Returns the rules that an authorization violates. After a {@code VelocityException}, call it again with the same
+     * arguments: {@code authorizationId} makes the event count once.
+     */
+    public List<String> scoreAuthorization(String authorizationId, String card, String merchant, long amountCents) {
+        AppendResult append = client.append(
+                STREAM,
+                Event.withId(authorizationId)
+                        .with("card", card)
+                        .with("merchant", merchant)
+                        .with("amount", amountCents));
+        Aggregates cardTotals = append.aggregates();
+
+        // The token makes the answer include this event. The staleness bound lets this zone's replica answer alone.
+        ReadOptions options =
+                ReadOptions.DEFAULTS.withMinPosition(append.getToken()).withMaxStaleness(Duration.ofSeconds(1));
+        Aggregates merchantTotals =
+                client.read(STREAM, "merchant", merchant, options).aggregates();
+
+        List<String> violatedRules = new ArrayList<>();
+        if (cardTotals.getLong("count_5m") > MAX_CARD_COUNT) {
+            violatedRules.add("card_count");
+        }
+        if (cardTotals.getLong("spend_5m") > MAX_CARD_SPEND_CENTS) {
+            violatedRules.add("card_spend");
+        }
+        long merchantCount = merchantTotals.getLong("count_5m");
+        if (merchantCount >= MIN_CARD_TESTING_COUNT
+                && merchantTotals.getLong("spend_5m") <= merchantCount * MAX_CARD_TESTING_MEAN_CENTS) {
+            violatedRules.add("card_testing_at_merchant");
+        }
+        return violatedRules;
+    }
+
+    /** Scores a burst on one card, and then many small charges at one merchant. */
+    public static void main(String[] arguments) {
+        if (arguments.length != 1) {
+            System.err.println("usage: examples/run FraudScorer HOST:PORT");
+            System.exit(2);
+        }
+        String runId = UUID.randomUUID().toString().substring(0, 4);
+        try (VelocityClient client = VelocityClient.builder()
+                .servers(arguments[0])
+                .timeout(Duration.ofSeconds(10))
+                .connect()) {
+            FraudScorer scorer = new FraudScorer(client);
+            for (int index = 1; index <= 7; index++) {
+                scorer.printScore("card-" + runId, "electronics-" + runId, 30_000);
+            }
+            for (int index = 1; index <= 9; index++) {
+                scorer.printScore("card-" + runId + "-" + index, "donations-" + runId, 100);
+            }
+        }
+    }
+
+    private void printScore(String card, String merchant, long amountCents) {
+        List<String> violatedRules = scoreAuthorization(UUID.randomUUID().toString(), card, merchant, amountCents);
+        String verdict = violatedRules.isEmpty() ? "approve" : "decline " + violatedRules;
+        System.out.printf("%-12s %-17s %6d  %s%n", card, merchant, amountCents, verdict);
+    }
+}

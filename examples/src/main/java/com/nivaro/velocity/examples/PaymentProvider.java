@@ -1,0 +1,9 @@
+package com.nivaro.velocity.examples;
+
+import java.io.IOException;
+import java.util.UUID;
+
+/** An external system that moves money, and that ignores a repeated idempotency key. */
+public interface PaymentProvider {
+    void payRefund(UUID idempotencyKey, String card, long amountCents) throws IOException;
+}

@@ -1,0 +1,113 @@
+package com.nivaro.velocity.examples;
+
+import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.OutcomePage;
+import com.nivaro.velocity.client.VelocityClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.UUID;
+
+/**
+ * Pays every approved refund exactly once, wherever the process crashes. The outcome feed repeats an approval until the
+ * stored cursor has passed it, which gives at least once. The provider deduplicates by {@code decisionId}, which is the
+ * same in every repetition, which gives at most once.
+ */
+public final class RefundService {
+    private static final String STREAM = "transactions";
+    private static final String DECISION = "refund";
+
+    private final VelocityClient client;
+    private final PaymentProvider provider;
+    private final Path cursorFile;
+
+    public RefundService(VelocityClient client, PaymentProvider provider, Path cursorFile) {
+        this.client = client;
+        this.provider = provider;
+        this.cursorFile = cursorFile;
+    }
+
+    /** Decides a refund and pays it if it is approved. A repeated {@code refundId} gives the same outcome. */
+    public DecisionResult refundCharge(String refundId, String card, String chargeId, long amountCents)
+            throws IOException {
+        DecisionResult outcome = client.decide(
+                STREAM,
+                DecisionRequest.of(DECISION, refundId, card)
+                        .withEventId(chargeId)
+                        .with("amount", amountCents));
+        payIfApproved(outcome);
+        return outcome;
+    }
+
+    /** Pays the approvals that follow the stored cursor. Call it at start and then periodically. */
+    public void payOutstandingRefunds() throws IOException {
+        OutcomePage page = client.readOutcomes(STREAM, Files.exists(cursorFile) ? Files.readString(cursorFile) : null);
+        while (!page.outcomes().isEmpty()) {
+            for (DecisionResult outcome : page.outcomes()) {
+                payIfApproved(outcome);
+            }
+            storeCursor(page.cursor());
+            page = client.readOutcomes(STREAM, page.cursor());
+        }
+    }
+
+    // replayed() is not checked: the attempt that executed the decision may have crashed before it paid.
+    private void payIfApproved(DecisionResult outcome) throws IOException {
+        if (outcome.approved() && outcome.decision().equals(DECISION)) {
+            long amountCents =
+                    (Long) Objects.requireNonNull(outcome.parameters().get("amount"));
+            provider.payRefund(outcome.decisionId(), outcome.key(), amountCents);
+        }
+    }
+
+    private void storeCursor(String cursor) throws IOException {
+        Path temporaryFile = cursorFile.resolveSibling(cursorFile.getFileName() + ".tmp");
+        Files.deleteIfExists(temporaryFile);
+        Files.writeString(temporaryFile, cursor, StandardOpenOption.CREATE_NEW, StandardOpenOption.SYNC);
+        Files.move(temporaryFile, cursorFile, StandardCopyOption.ATOMIC_MOVE);
+    }
+
+    /** Pays what is outstanding, and then charges and refunds the order, if one is given. */
+    public static void main(String[] arguments) throws IOException {
+        boolean crashes = arguments.length == 4 && arguments[3].equals("--crash");
+        if (arguments.length != 2 && arguments.length != 3 && !crashes) {
+            System.err.println("usage: examples/run RefundService HOST:PORT STATE_DIRECTORY [ORDER_ID [--crash]]");
+            System.exit(2);
+        }
+        Path stateDirectory = Files.createDirectories(Path.of(arguments[1]));
+        Path cursorFile = stateDirectory.resolve("cursor");
+        PaymentProvider provider = new MockPaymentProvider(stateDirectory.resolve("payouts"));
+        try (VelocityClient client = VelocityClient.builder()
+                .servers(arguments[0])
+                .timeout(Duration.ofSeconds(10))
+                .connect()) {
+            new RefundService(client, provider, cursorFile).payOutstandingRefunds();
+            if (arguments.length > 2) {
+                new RefundService(client, crashes ? RefundService::haltProcess : provider, cursorFile)
+                        .chargeAndRefundOrder(arguments[2]);
+            }
+        }
+    }
+
+    private void chargeAndRefundOrder(String orderId) throws IOException {
+        client.append(
+                STREAM,
+                Event.withId(orderId)
+                        .with("card", "card-1")
+                        .with("merchant", "shop")
+                        .with("amount", 2500));
+        DecisionResult outcome = refundCharge("refund-" + orderId, "card-1", orderId, 2500);
+        System.out.printf("service: approved=%b replayed=%b%n", outcome.approved(), outcome.replayed());
+    }
+
+    private static void haltProcess(UUID decisionId, String card, long amountCents) {
+        System.out.printf("service: %s is approved; crashing before paying %d to %s%n", decisionId, amountCents, card);
+        Runtime.getRuntime().halt(1);
+    }
+}
