@@ -39,7 +39,7 @@ final class DeltaReceiver {
     /** Logs what is new in {@code batch}. Returns false if earlier deltas are missing. */
     boolean receiveBatch(int fromNodeId, DeltaBatchHeader header, ByteReader batch, long nowNanos) {
         int source = header.source();
-        if (header.firstSequence() > loggedSequences[source] + 1) {
+        if (header.previousSequence() > loggedSequences[source]) {
             return false;
         }
         if (header.lastSequence() > loggedSequences[source]) {
@@ -48,6 +48,17 @@ final class DeltaReceiver {
         }
         senderNodeIds[source] = fromNodeId;
         return true;
+    }
+
+    /**
+     * Gives up the deltas that {@code source} has trimmed but that are not logged here. A source trims only what this
+     * partition has committed, so there are none unless an operator has accepted the loss of committed entries.
+     */
+    void skipLostDeltas(int source, long trimmedSequence, long nowNanos) {
+        if (trimmedSequence > loggedSequences[source]) {
+            proposer.addInternalCommand(entry -> state.writeSkipCommand(source, trimmedSequence, entry), nowNanos);
+            loggedSequences[source] = trimmedSequence;
+        }
     }
 
     /** Sends the acknowledgements that are due, and returns the next deadline. */

@@ -2,6 +2,7 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -41,8 +42,11 @@ final class Owner {
         proposer = new EntryProposer(raft, context.clock(), state.getLogTime(), nowNanos);
         deltaSender = new DeltaSender(context, state, proposer, nowNanos);
         deltaReceiver = new DeltaReceiver(context, partition, state, proposer, nowNanos);
-        nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
-        digestOffset = state.getOffset();
+        // Tokens of lost writes wait until a command moves the offset into the new timeline, so one is proposed at
+        // once.
+        boolean startsTimeline = Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0;
+        nextDigestNanos = startsTimeline ? nowNanos : nowNanos + DIGEST_INTERVAL_NANOS;
+        digestOffset = startsTimeline ? -1 : state.getOffset();
     }
 
     void addWrite(PendingWrite write) {

@@ -15,7 +15,7 @@ enum PeerMessageType {
     DELTA_ACKNOWLEDGEMENT(4),
     /** From a shard to a source's replica: incarnation, round, and the destination partitions on that shard. */
     SOURCE_PROOF_REQUEST(5),
-    /** The reply: incarnation, round, source, its offset, and its last sequence number for each destination. */
+    /** The reply: incarnation, round, source, its offset, and per destination its last and trimmed sequence. */
     SOURCE_PROOF(6);
 
     private static final PeerMessageType[] TYPES = values();

@@ -132,6 +132,12 @@ final class Replica implements RaftHost, AutoCloseable {
         }
     }
 
+    void skipLostDeltas(int source, long trimmedSequence, long nowNanos) {
+        if (owner != null && raft.canPropose()) {
+            owner.getDeltaReceiver().skipLostDeltas(source, trimmedSequence, nowNanos);
+        }
+    }
+
     /** Does all work that is due, and returns the next deadline. */
     long poll(long nowNanos) {
         long deadline = owner == null ? Shard.NO_DEADLINE : owner.proposeCommands(nowNanos);

@@ -37,6 +37,12 @@ final class SecondaryFreshness implements Freshness {
     void addProof(int source, long round, long sourceOffset, long lastSequence) {
         confirmSource(source);
         ArrayDeque<Proof> proofs = waitingProofs.get(source);
+        // After accepted data loss, an earlier proof can name deltas that will never arrive.
+        while (!proofs.isEmpty()
+                && proofs.getLast().round() < round
+                && proofs.getLast().lastSequence() > lastSequence) {
+            proofs.removeLast();
+        }
         if (proofs.size() == MAX_WAITING_PROOFS) {
             // The oldest proofs stay, so that a replica that always lags still confirms some.
             proofs.removeLast();

@@ -128,7 +128,7 @@ public final class Shard implements AutoCloseable {
             case DELTA_BATCH -> replica.receiveDeltaBatch(fromNodeId, frame, getInputNanos());
             case DELTA_ACKNOWLEDGEMENT -> replica.receiveDeltaAcknowledgement(fromNodeId, frame, getInputNanos());
             case SOURCE_PROOF_REQUEST -> replica.getSourceProofResponder().receiveRequest(fromNodeId, frame);
-            case SOURCE_PROOF -> context.sourceProofRounds().receiveProof(context, frame, replicas);
+            case SOURCE_PROOF -> context.sourceProofRounds().receiveProof(context, frame, replicas, getInputNanos());
         }
     }
 

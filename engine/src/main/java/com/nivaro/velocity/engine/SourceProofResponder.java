@@ -51,6 +51,7 @@ final class SourceProofResponder {
             body.writeVarLong(partition).writeVarLong(state.getOffset());
             for (int destination : request.destinations()) {
                 body.writeVarLong(state.getLastDeltaSequence(destination));
+                body.writeVarLong(state.getTrimmedSequence(destination));
             }
             context.messenger().endMessage();
         }

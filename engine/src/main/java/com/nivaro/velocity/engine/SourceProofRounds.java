@@ -59,7 +59,7 @@ final class SourceProofRounds {
     }
 
     /** Passes a {@link PeerMessageType#SOURCE_PROOF} to {@code replicas}, which are this shard's in rising order. */
-    void receiveProof(ShardContext context, ByteReader body, List<Replica> replicas) {
+    void receiveProof(ShardContext context, ByteReader body, List<Replica> replicas, long nowNanos) {
         if (body.readLong() != incarnation) {
             return;
         }
@@ -68,6 +68,7 @@ final class SourceProofRounds {
         long sourceOffset = body.readVarLong();
         for (Replica replica : replicas) {
             replica.getReads().addSourceProof(source, round, sourceOffset, body.readVarLong());
+            replica.skipLostDeltas(source, body.readVarLong(), nowNanos);
         }
     }
 

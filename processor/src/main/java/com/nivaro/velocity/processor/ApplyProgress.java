@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Timelines;
 
 /** The position and the log time of the last applied command. */
 final class ApplyProgress {
@@ -26,7 +27,10 @@ final class ApplyProgress {
     }
 
     void advancePosition(long entryEpoch) {
-        epoch = entryEpoch;
+        if (entryEpoch != epoch) {
+            offset += Timelines.getOffsetGap(epoch, entryEpoch);
+            epoch = entryEpoch;
+        }
         offset++;
     }
 

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * What changed in a partition between two checkpoints. Nothing in it is modified after construction, so any thread may
@@ -11,7 +12,15 @@ import java.util.List;
  * @param windowChunks opaque window inputs since the previous cut, at most 1 MiB each, replayed in order at start
  * @param windowExpiryTime the log time from which {@code windowChunks} affect no window and can be deleted
  * @param logTime the log time at the cut
- * @param metadata the rest of the partition's state; replaces that of the previous cut
+ * @param metadataEncoder encodes the rest of the partition's state, which replaces that of the previous cut
  */
 public record CheckpointCut(
-        RecordGeneration records, List<byte[]> windowChunks, long windowExpiryTime, long logTime, byte[] metadata) {}
+        RecordGeneration records,
+        List<byte[]> windowChunks,
+        long windowExpiryTime,
+        long logTime,
+        Supplier<byte[]> metadataEncoder) {
+    public byte[] encodeMetadata() {
+        return metadataEncoder.get();
+    }
+}

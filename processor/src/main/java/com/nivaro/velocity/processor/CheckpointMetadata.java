@@ -3,6 +3,8 @@ package com.nivaro.velocity.processor;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * The format of the state that is neither a record nor a window input: a {@code u8} format version, the identity of the
@@ -11,7 +13,8 @@ import com.nivaro.velocity.protocol.ByteWriter;
 record CheckpointMetadata(Schema schema, int partition, int partitionCount) {
     private static final int VERSION = 1;
 
-    byte[] encodeState(PartitionComponents components) {
+    /** Captures the state. Any thread may call the result, which does the work that grows with the outbox. */
+    Supplier<byte[]> captureState(PartitionComponents components) {
         ByteWriter metadata = new ByteWriter(1024).writeByte(VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
         metadata.writeVarLong(schema.getVersion()).writeLong(schema.getFingerprint());
@@ -19,8 +22,12 @@ record CheckpointMetadata(Schema schema, int partition, int partitionCount) {
         components.digest().writeCheckpoint(metadata);
         components.feed().writeCheckpoint(metadata);
         components.inbox().writeCheckpoint(metadata);
-        components.outbox().writeCheckpoint(metadata);
-        return metadata.toByteArray();
+        List<DeltaQueue> queues = components.outbox().createSnapshot();
+        return () -> {
+            ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
+            queues.forEach(queue -> queue.writeCheckpoint(encoded));
+            return encoded.toByteArray();
+        };
     }
 
     void restoreState(byte[] encoded, PartitionComponents components) {

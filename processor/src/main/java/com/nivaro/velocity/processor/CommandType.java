@@ -29,7 +29,9 @@ enum CommandType {
     /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
     TRIM(9),
     /** The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. */
-    DIGEST(10);
+    DIGEST(10),
+    /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
+    SKIP_DELTAS(11);
 
     private static final @Nullable CommandType[] BY_CODE = new CommandType[256];
 

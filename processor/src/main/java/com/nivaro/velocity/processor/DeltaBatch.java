@@ -14,6 +14,9 @@ final class DeltaBatch {
     int source;
     int destination;
     long schemaVersion;
+    /** The number of the delta before the first. It is {@code firstSequence - 1} except at the start of a timeline. */
+    long previousSequence;
+
     long firstSequence;
     int deltaCount;
     /** The offset in the source partition of the command that produced the last delta. */
@@ -31,17 +34,23 @@ final class DeltaBatch {
         source = reader.readVarInt();
         destination = reader.readVarInt();
         schemaVersion = reader.readVarLong();
+        previousSequence = reader.readVarLong();
         firstSequence = reader.readVarLong();
         deltaCount = reader.readCount();
         lastSourceOffset = reader.readVarLong();
-        if (firstSequence < 1 || getLastSequence() < 0 || lastSourceOffset < 0) {
-            throw new MalformedDataException("delta batch has firstSequence=%d and lastSourceOffset=%d"
-                    .formatted(firstSequence, lastSourceOffset));
+        if (previousSequence < 0
+                || firstSequence <= previousSequence
+                || getLastSequence() < 0
+                || lastSourceOffset < 0) {
+            throw new MalformedDataException(
+                    "delta batch has previousSequence=%d, firstSequence=%d and lastSourceOffset=%d"
+                            .formatted(previousSequence, firstSequence, lastSourceOffset));
         }
     }
 
     void writeHeader(ByteWriter writer) {
         writer.writeByte(VERSION).writeVarLong(source).writeVarLong(destination).writeVarLong(schemaVersion);
-        writer.writeVarLong(firstSequence).writeVarLong(deltaCount).writeVarLong(lastSourceOffset);
+        writer.writeVarLong(previousSequence).writeVarLong(firstSequence);
+        writer.writeVarLong(deltaCount).writeVarLong(lastSourceOffset);
     }
 }

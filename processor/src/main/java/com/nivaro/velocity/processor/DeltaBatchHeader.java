@@ -2,12 +2,12 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.protocol.ByteReader;
 
-/** The start of a batch of deltas. The batch is empty if {@code lastSequence} is {@code firstSequence - 1}. */
-public record DeltaBatchHeader(int source, long firstSequence, long lastSequence) {
+/** The start of a batch of deltas. It has the deltas after {@code previousSequence}, up to {@code lastSequence}. */
+public record DeltaBatchHeader(int source, long previousSequence, long lastSequence) {
     /** Advances {@code reader} past the header, which is not the whole batch. */
     public static DeltaBatchHeader read(ByteReader reader) {
         DeltaBatch batch = new DeltaBatch();
         batch.readHeader(reader);
-        return new DeltaBatchHeader(batch.source, batch.firstSequence, batch.getLastSequence());
+        return new DeltaBatchHeader(batch.source, batch.previousSequence, batch.getLastSequence());
     }
 }

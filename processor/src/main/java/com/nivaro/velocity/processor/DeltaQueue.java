@@ -2,26 +2,31 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Timelines;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deltas for one destination that have not been trimmed. Every chunk covers the same number of sequence numbers,
- * so a delta is found in constant time, and a batch is one copy per chunk.
+ * The deltas for one destination that have not been trimmed. Their indexes count from 1 without gaps, so a delta is
+ * found in constant time, and a batch is one copy per chunk. A delta's sequence number is its index plus the base of
+ * its {@linkplain Timelines timeline}, so the two are equal unless data loss has been accepted.
  */
 final class DeltaQueue {
-    private static final int CHUNK_BITS = 7;
-    private static final int CHUNK_CAPACITY = 1 << CHUNK_BITS;
     private static final int MAX_SPARE_CHUNKS = 8;
 
     /** Indexed by chunk number modulo its length, which is a power of two. */
-    private @Nullable Chunk[] ring = new Chunk[2];
+    private @Nullable DeltaChunk[] ring = new DeltaChunk[2];
 
-    private final ArrayDeque<Chunk> spareChunks = new ArrayDeque<>();
+    private final ArrayDeque<DeltaChunk> spareChunks = new ArrayDeque<>();
+    private long trimmedIndex;
     private long trimmedSequence;
+    private long lastIndex;
     private long lastSequence;
     private long sizeBytes;
+
+    /** A snapshot may still read the chunks that end at or before this index, so they are not reused. */
+    private long sharedIndex;
 
     long getTrimmedSequence() {
         return trimmedSequence;
@@ -37,84 +42,78 @@ final class DeltaQueue {
     }
 
     void addDelta(long sourceOffset, byte[] array, int offset, int length) {
-        long sequence = lastSequence + 1;
-        Chunk chunk = ring[getRingIndex(sequence)];
-        int slot = getSlot(sequence);
-        if (chunk == null || slot == 0) {
-            chunk = addChunk(sequence);
+        long index = lastIndex + 1;
+        DeltaChunk chunk = ring[getRingIndex(index)];
+        if (chunk == null || lastIndex == DeltaChunk.getEndIndex(lastIndex)) {
+            chunk = addChunk(index);
         }
-        chunk.sourceOffsets[slot] = sourceOffset;
-        chunk.boundaries[slot] = chunk.content.getSize();
-        chunk.boundaries[slot + 1] =
-                chunk.content.writeBytes(array, offset, length).getSize();
-        lastSequence = sequence;
+        chunk.addDelta(index, sourceOffset, array, offset, length);
+        lastIndex = index;
+        lastSequence = index + Timelines.getSequenceBase(sourceOffset);
         sizeBytes += length;
     }
 
-    long getSourceOffset(long sequence) {
-        return getChunk(sequence).sourceOffsets[getSlot(sequence)];
-    }
-
-    /**
-     * Returns the last sequence number of the batch that follows {@code afterSequence}. The batch ends with the last
-     * delta of a command, and exceeds {@code maxBytes} only if its first command does.
-     */
-    long findBatchEnd(long afterSequence, int maxBytes) {
-        long batchEnd = afterSequence;
-        long batchBytes = 0;
-        for (long sequence = afterSequence + 1; sequence <= lastSequence; sequence++) {
-            batchBytes += getDeltaBytes(sequence);
-            if (batchBytes > maxBytes && batchEnd > afterSequence) {
-                break;
-            }
-            if (sequence == lastSequence || getSourceOffset(sequence + 1) != getSourceOffset(sequence)) {
-                batchEnd = sequence;
-            }
-        }
-        return batchEnd;
-    }
-
-    /** Writes the deltas from {@code firstSequence} to {@code endSequence}, inclusive. */
-    void writeDeltas(long firstSequence, long endSequence, ByteWriter writer) {
-        for (long sequence = firstSequence; sequence <= endSequence; ) {
-            Chunk chunk = getChunk(sequence);
-            long chunkEnd = Math.min(endSequence, sequence | (CHUNK_CAPACITY - 1));
-            int start = chunk.boundaries[getSlot(sequence)];
-            writer.writeBytes(chunk.content.getArray(), start, chunk.boundaries[getSlot(chunkEnd) + 1] - start);
-            sequence = chunkEnd + 1;
+    /** Completes {@code header}, and writes it and the deltas that follow {@code afterSequence}. */
+    void writeBatch(long afterSequence, int maxBytes, DeltaBatch header, ByteWriter writer) {
+        long startIndex = findIndex(afterSequence);
+        long endIndex = findBatchEnd(startIndex, maxBytes);
+        header.previousSequence = getSequence(startIndex);
+        header.deltaCount = (int) (endIndex - startIndex);
+        header.firstSequence = getSequence(endIndex) - header.deltaCount + 1;
+        header.lastSourceOffset = endIndex == startIndex ? 0 : getSourceOffset(endIndex);
+        header.writeHeader(writer);
+        for (long index = startIndex + 1; index <= endIndex; index = DeltaChunk.getEndIndex(index) + 1) {
+            getChunk(index).writeDeltas(index, Math.min(endIndex, DeltaChunk.getEndIndex(index)), writer);
         }
     }
 
     /** Discards the deltas up to {@code sequence}, inclusive. */
     void trimDeltas(long sequence) {
-        long target = Math.min(sequence, lastSequence);
-        while (trimmedSequence < target) {
-            long first = trimmedSequence + 1;
-            Chunk chunk = getChunk(first);
-            trimmedSequence = Math.min(target, first | (CHUNK_CAPACITY - 1));
-            sizeBytes -= chunk.boundaries[getSlot(trimmedSequence) + 1] - chunk.boundaries[getSlot(first)];
-            if (getSlot(trimmedSequence) == CHUNK_CAPACITY - 1) {
-                ring[getRingIndex(first)] = null;
-                if (spareChunks.size() < MAX_SPARE_CHUNKS) {
+        long targetIndex = findIndex(sequence);
+        trimmedSequence = getSequence(targetIndex);
+        while (trimmedIndex < targetIndex) {
+            long firstIndex = trimmedIndex + 1;
+            DeltaChunk chunk = getChunk(firstIndex);
+            trimmedIndex = Math.min(targetIndex, DeltaChunk.getEndIndex(firstIndex));
+            sizeBytes -= chunk.getSizeBytes(firstIndex, trimmedIndex);
+            if (trimmedIndex == DeltaChunk.getEndIndex(firstIndex)) {
+                ring[getRingIndex(firstIndex)] = null;
+                if (trimmedIndex > sharedIndex && spareChunks.size() < MAX_SPARE_CHUNKS) {
                     spareChunks.push(chunk);
                 }
             }
         }
     }
 
-    /** Writes the trimmed sequence number, then a list of (increase of the source offset, delta). */
+    /** Returns a queue for {@link #writeCheckpoint} on any thread. It shares all chunks but the one being filled. */
+    DeltaQueue createSnapshot() {
+        DeltaQueue snapshot = new DeltaQueue();
+        snapshot.ring = ring.clone();
+        if (lastIndex > trimmedIndex) {
+            snapshot.ring[getRingIndex(lastIndex)] = getChunk(lastIndex).copyChunk();
+        }
+        snapshot.trimmedIndex = trimmedIndex;
+        snapshot.trimmedSequence = trimmedSequence;
+        snapshot.lastIndex = lastIndex;
+        sharedIndex = lastIndex;
+        return snapshot;
+    }
+
+    /** Writes the trimmed index and sequence number, then a list of (increase of the source offset, delta). */
     void writeCheckpoint(ByteWriter metadata) {
-        metadata.writeVarLong(trimmedSequence).writeVarLong(lastSequence - trimmedSequence);
+        metadata.writeVarLong(trimmedIndex).writeVarLong(trimmedSequence).writeVarLong(lastIndex - trimmedIndex);
         long previousOffset = 0;
-        for (long sequence = trimmedSequence + 1; sequence <= lastSequence; sequence++) {
-            long sourceOffset = getSourceOffset(sequence);
-            writeDeltas(sequence, sequence, metadata.writeVarLong(sourceOffset - previousOffset));
+        for (long index = trimmedIndex + 1; index <= lastIndex; index++) {
+            long sourceOffset = getSourceOffset(index);
+            getChunk(index).writeDeltas(index, index, metadata.writeVarLong(sourceOffset - previousOffset));
             previousOffset = sourceOffset;
         }
     }
 
     void restoreCheckpoint(ByteReader metadata) {
+        trimmedIndex = metadata.readVarLong();
         trimmedSequence = metadata.readVarLong();
+        lastIndex = trimmedIndex;
         lastSequence = trimmedSequence;
         long sourceOffset = 0;
         for (int remainingCount = metadata.readCount(); remainingCount > 0; remainingCount--) {
@@ -125,44 +124,73 @@ final class DeltaQueue {
         }
     }
 
-    private Chunk addChunk(long sequence) {
-        if (ring[getRingIndex(sequence)] != null) {
-            @Nullable Chunk[] grown = new Chunk[ring.length * 2];
-            for (long number = (trimmedSequence + 1) >>> CHUNK_BITS; number < sequence >>> CHUNK_BITS; number++) {
+    /**
+     * Returns the last index of the batch that follows {@code startIndex}. The batch lies in one timeline, ends with the
+     * last delta of a command, and exceeds {@code maxBytes} only if its first command does.
+     */
+    private long findBatchEnd(long startIndex, int maxBytes) {
+        long endIndex = startIndex;
+        long batchBytes = 0;
+        for (long index = startIndex + 1; index <= lastIndex; index++) {
+            batchBytes += getChunk(index).getSizeBytes(index, index);
+            if (batchBytes > maxBytes && endIndex > startIndex) {
+                break;
+            }
+            long sourceOffset = getSourceOffset(index);
+            long nextOffset = index == lastIndex ? Long.MAX_VALUE : getSourceOffset(index + 1);
+            if (Timelines.getSequenceBase(nextOffset) != Timelines.getSequenceBase(sourceOffset)) {
+                return index;
+            }
+            if (nextOffset != sourceOffset) {
+                endIndex = index;
+            }
+        }
+        return endIndex;
+    }
+
+    /** Returns the highest index whose sequence number is at most {@code sequence}, and at least the trimmed index. */
+    private long findIndex(long sequence) {
+        long low = trimmedIndex;
+        long high = lastIndex;
+        while (low < high) {
+            long middle = (low + high + 1) >>> 1;
+            if (getSequence(middle) <= sequence) {
+                low = middle;
+            } else {
+                high = middle - 1;
+            }
+        }
+        return low;
+    }
+
+    private long getSequence(long index) {
+        return index == trimmedIndex ? trimmedSequence : index + Timelines.getSequenceBase(getSourceOffset(index));
+    }
+
+    private long getSourceOffset(long index) {
+        return getChunk(index).getSourceOffset(index);
+    }
+
+    private DeltaChunk addChunk(long index) {
+        if (ring[getRingIndex(index)] != null) {
+            @Nullable DeltaChunk[] grown = new DeltaChunk[ring.length * 2];
+            long endNumber = index >>> DeltaChunk.INDEX_BITS;
+            for (long number = (trimmedIndex + 1) >>> DeltaChunk.INDEX_BITS; number < endNumber; number++) {
                 grown[(int) number & (grown.length - 1)] = ring[(int) number & (ring.length - 1)];
             }
             ring = grown;
         }
-        Chunk chunk = spareChunks.isEmpty() ? new Chunk() : spareChunks.pop();
-        chunk.content.clear();
-        ring[getRingIndex(sequence)] = chunk;
+        DeltaChunk chunk = spareChunks.isEmpty() ? new DeltaChunk() : spareChunks.pop();
+        chunk.clear();
+        ring[getRingIndex(index)] = chunk;
         return chunk;
     }
 
-    private int getDeltaBytes(long sequence) {
-        int[] boundaries = getChunk(sequence).boundaries;
-        return boundaries[getSlot(sequence) + 1] - boundaries[getSlot(sequence)];
+    private DeltaChunk getChunk(long index) {
+        return Objects.requireNonNull(ring[getRingIndex(index)]);
     }
 
-    private Chunk getChunk(long sequence) {
-        return Objects.requireNonNull(ring[getRingIndex(sequence)]);
-    }
-
-    private int getRingIndex(long sequence) {
-        return (int) (sequence >>> CHUNK_BITS) & (ring.length - 1);
-    }
-
-    private static int getSlot(long sequence) {
-        return (int) sequence & (CHUNK_CAPACITY - 1);
-    }
-
-    private static final class Chunk {
-        private static final int TYPICAL_DELTA_BYTES = 24;
-
-        final ByteWriter content = new ByteWriter(CHUNK_CAPACITY * TYPICAL_DELTA_BYTES);
-        /** The delta in slot i occupies {@link #content} from index {@code boundaries[i]} to {@code boundaries[i + 1]}. */
-        final int[] boundaries = new int[CHUNK_CAPACITY + 1];
-
-        final long[] sourceOffsets = new long[CHUNK_CAPACITY];
+    private int getRingIndex(long index) {
+        return (int) (index >>> DeltaChunk.INDEX_BITS) & (ring.length - 1);
     }
 }

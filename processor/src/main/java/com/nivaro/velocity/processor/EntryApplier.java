@@ -48,6 +48,8 @@ final class EntryApplier {
                 while (decoder.hasRemaining()) {
                     decodeInput(decoder, addStep(payload, sink));
                 }
+            } else if (type == CommandType.SKIP_DELTAS) {
+                components.inbox().applySkipCommand(decoder.wrap(payload, start, length));
             }
             Step step = addStep(payload, sink);
             step.type = type;
@@ -126,7 +128,7 @@ final class EntryApplier {
             case TRIM -> components.outbox().applyTrimCommand(command);
             case DIGEST ->
                 components.digest().applyCommand(command, components.progress().getOffset());
-            case APPEND, DELIVER, DUPLICATE, REFUSE, REPEAT_BINDING -> {}
+            case APPEND, DELIVER, SKIP_DELTAS, DUPLICATE, REFUSE, REPEAT_BINDING -> {}
         }
         return null;
     }

@@ -59,7 +59,7 @@ final class Inbox {
     void acceptBatch(ByteReader command) {
         header.readHeader(command);
         long deliveredSequence = sequenceBySource[header.source];
-        if (header.firstSequence > deliveredSequence + 1 || header.getLastSequence() <= deliveredSequence) {
+        if (header.previousSequence > deliveredSequence || header.getLastSequence() <= deliveredSequence) {
             command.skipBytes(command.getRemaining());
             return;
         }
@@ -68,6 +68,16 @@ final class Inbox {
         }
         sequenceBySource[header.source] = header.getLastSequence();
         offsetBySource[header.source] = header.lastSourceOffset;
+    }
+
+    static void writeSkipCommand(int source, long sequence, ByteWriter entry) {
+        int prefixOffset = CommandType.SKIP_DELTAS.beginCommand(entry);
+        SizePrefix.endContent(entry.writeVarLong(source).writeVarLong(sequence), prefixOffset);
+    }
+
+    void applySkipCommand(ByteReader command) {
+        int source = command.readVarInt();
+        sequenceBySource[source] = Math.max(sequenceBySource[source], command.readVarLong());
     }
 
     /** Writes {@code [var source, var offset]} for every source. */

@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import java.util.Arrays;
+import java.util.List;
 
 /** The deltas that this partition has produced for secondary keys, numbered from 1 for each destination. */
 final class Outbox {
@@ -37,16 +38,9 @@ final class Outbox {
     }
 
     long writeBatch(int destination, long afterSequence, int maxBytes, ByteWriter writer) {
-        DeltaQueue queue = queues[destination];
-        long start = Math.clamp(afterSequence, queue.getTrimmedSequence(), queue.getLastSequence());
-        long lastSequence = queue.findBatchEnd(start, maxBytes);
         batch.destination = destination;
-        batch.firstSequence = start + 1;
-        batch.deltaCount = (int) (lastSequence - start);
-        batch.lastSourceOffset = lastSequence == start ? 0 : queue.getSourceOffset(lastSequence);
-        batch.writeHeader(writer);
-        queue.writeDeltas(start + 1, lastSequence, writer);
-        return lastSequence;
+        queues[destination].writeBatch(afterSequence, maxBytes, batch, writer);
+        return batch.getLastSequence();
     }
 
     void writeTrimCommand(long[] sequenceByDestination, ByteWriter entry) {
@@ -68,10 +62,8 @@ final class Outbox {
         }
     }
 
-    void writeCheckpoint(ByteWriter metadata) {
-        for (DeltaQueue queue : queues) {
-            queue.writeCheckpoint(metadata);
-        }
+    List<DeltaQueue> createSnapshot() {
+        return Arrays.stream(queues).map(DeltaQueue::createSnapshot).toList();
     }
 
     void restoreCheckpoint(ByteReader metadata) {

@@ -87,7 +87,7 @@ public final class PartitionState implements AutoCloseable {
         return components.progress().getEpoch();
     }
 
-    /** Returns the number of applied commands. */
+    /** Returns the number of applied commands, plus the offsets skipped after accepted data loss. */
     public long getOffset() {
         return components.progress().getOffset();
     }
@@ -97,7 +97,7 @@ public final class PartitionState implements AutoCloseable {
         return components.progress().getLogTime();
     }
 
-    /** Returns the number of deltas ever produced for {@code destination}. */
+    /** Returns the sequence number of the last delta for {@code destination}. */
     public long getLastDeltaSequence(int destination) {
         return components.outbox().getQueue(destination).getLastSequence();
     }
@@ -130,6 +130,11 @@ public final class PartitionState implements AutoCloseable {
         components.inbox().writeDeliverCommand(batch, entry);
     }
 
+    /** Writes a command that gives up the missing deltas through {@code sequence}, which {@code source} has trimmed. */
+    public void writeSkipCommand(int source, long sequence, ByteWriter entry) {
+        Inbox.writeSkipCommand(source, sequence, entry);
+    }
+
     public long getDeliveredSequence(int source) {
         return components.inbox().getDeliveredSequence(source);
     }
@@ -158,7 +163,7 @@ public final class PartitionState implements AutoCloseable {
         long windowExpiryTime = components.inputLog().getExpiryTime();
         List<byte[]> windowChunks = components.inputLog().takeChunks();
         return new CheckpointCut(
-                records, windowChunks, windowExpiryTime, getLogTime(), metadata.encodeState(components));
+                records, windowChunks, windowExpiryTime, getLogTime(), metadata.captureState(components));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */

@@ -64,7 +64,7 @@ class CheckpointTest {
 
     @Test
     void refusesACheckpointOfAnotherSchemaPartitionCountOrFormat() {
-        byte[] metadata = replica.getState().beginCheckpoint().metadata();
+        byte[] metadata = replica.getState().beginCheckpoint().encodeMetadata();
         Schema other = Schema.parse("streams: {s: {fields: {k: string}, primary_key: k}}", "other.yaml");
         assertThatThrownBy(() -> new PartitionState(other, 0, 1, 1, metadata)).hasMessageContaining("another schema");
         assertThatThrownBy(() -> new PartitionState(SCHEMA, 0, 2, 1, metadata))

@@ -53,7 +53,7 @@ class DeltaDeliveryTest {
         for (int maxBytes = 1; maxBytes < 4000; maxBytes += 7) {
             DeltaBatchHeader header = DeltaBatchHeader.read(new ByteReader(writeBatch(0, maxBytes)));
             long commandBytes = replica.getState().getOutboxBytes() / 200;
-            assertThat(header).isEqualTo(new DeltaBatchHeader(0, 1, 2L * Math.clamp(maxBytes / commandBytes, 1, 200)));
+            assertThat(header).isEqualTo(new DeltaBatchHeader(0, 0, 2L * Math.clamp(maxBytes / commandBytes, 1, 200)));
         }
     }
 
@@ -74,6 +74,24 @@ class DeltaDeliveryTest {
         trim(3000);
         assertThat(readMerchantCount()).isEqualTo(3000);
         assertThat(replica.getState().getOutboxBytes()).isZero();
+    }
+
+    @Test
+    void encodesTheOutboxAsOfTheCutAfterItsChunksAreTrimmedAndOthersAreFilled() {
+        appendEvents(500, Map.of("merchant", "m"));
+        trim(70);
+        byte[] backlog = writeBatch(0, Integer.MAX_VALUE);
+        CheckpointCut cut = replica.getState().beginCheckpoint();
+        for (int index = 500; index < 2000; index++) {
+            byte[] body = requests.encodeAppend("e" + index, "c", null, Map.of("merchant", "another"));
+            replica.executeWrite(FrameType.APPEND, body, NOW);
+            trim(index);
+        }
+        try (PartitionState restored = new PartitionState(SCHEMA, 0, 1, 1, cut.encodeMetadata())) {
+            ByteWriter batch = new ByteWriter();
+            assertThat(restored.writeDeltaBatch(0, 0, Integer.MAX_VALUE, batch)).isEqualTo(500);
+            assertThat(batch.toByteArray()).isEqualTo(backlog);
+        }
     }
 
     @Test

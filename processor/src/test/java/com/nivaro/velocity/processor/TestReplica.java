@@ -125,7 +125,7 @@ final class TestReplica implements AutoCloseable {
         }
         segments.add(new Segment(cut.windowChunks(), cut.windowExpiryTime()));
         segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
-        metadata = cut.metadata();
+        metadata = cut.encodeMetadata();
         checkpointIndex = openCutIndex;
         openCut = null;
         state.completeCheckpoint();

@@ -2,6 +2,7 @@ package com.nivaro.velocity.raft;
 
 import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.Message.VerifyRequest;
 import com.nivaro.velocity.raft.Message.VerifyResponse;
 import java.util.List;
@@ -16,9 +17,6 @@ import java.util.TreeMap;
  */
 final class Verification {
     private static final String COMMAND = "`velocity node accept-data-loss`";
-
-    /** Skips the epochs that a voter which did not answer may have used, when the operator accepts data loss. */
-    private static final long UNANSWERED_EPOCH_GAP = 1_000_000;
 
     private final ReplicaContext context;
     private final Map<Integer, VerifyResponse> answers = new TreeMap<>();
@@ -79,7 +77,9 @@ final class Verification {
                 && findPeerAfter(log.getPosition(log.getDurableIndex())) == NO_NODE) {
             isProven = true;
             // The epoch is already the highest reported. A vote for itself stands for any vote that was forgotten.
-            long epochGap = answers.size() < context.peerIds.size() ? UNANSWERED_EPOCH_GAP : 0;
+            // If entries may be lost, a new timeline also skips the epochs that only silent or lost voters have seen.
+            boolean mayHaveLostEntries = answers.size() < context.peerIds.size() || hasLostMajority();
+            long epochGap = mayHaveLostEntries ? Timelines.EPOCHS_PER_TIMELINE : 0;
             context.saveHardState(new HardState(context.getEpoch() + epochGap, context.nodeId, false));
         }
         return false;

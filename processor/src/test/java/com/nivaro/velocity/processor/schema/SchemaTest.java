@@ -133,6 +133,21 @@ class SchemaTest {
     }
 
     @Test
+    void refusesMoreThan64SumsOverOneWindow() {
+        StringBuilder fields = new StringBuilder();
+        StringBuilder sums = new StringBuilder();
+        for (int index = 0; index < 65; index++) {
+            fields.append(", f%d: int".formatted(index));
+            sums.append("s%1$d: {function: sum, field: f%1$d, window: 5m}, ".formatted(index));
+        }
+        String text =
+                "streams: {s: {fields: {k: string%s}, primary_key: k, aggregates: {k: {%s}}}}".formatted(fields, sums);
+        assertThatThrownBy(() -> Schema.parse(text, "s.yaml"))
+                .isInstanceOf(SchemaException.class)
+                .hasMessageContaining("expected 1 to 64 aggregates");
+    }
+
+    @Test
     void changesTheFingerprintOnlyWithADeclaration() {
         long fingerprint = Schema.parse(VALID, "a.yaml").getFingerprint();
         assertThat(Schema.parse("# comment\n" + VALID.replace("5m}", "'5m' }"), "b.yaml")

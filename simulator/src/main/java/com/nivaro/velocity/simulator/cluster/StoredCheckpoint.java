@@ -29,7 +29,7 @@ record StoredCheckpoint(
         List<WindowSegment> newSegments = new ArrayList<>(segments);
         newSegments.add(new WindowSegment(List.copyOf(cut.windowChunks()), cut.windowExpiryTime()));
         newSegments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
-        return new StoredCheckpoint(newPoint, cut.metadata(), newRecords, newSegments);
+        return new StoredCheckpoint(newPoint, cut.encodeMetadata(), newRecords, newSegments);
     }
 
     RestoredCheckpoint restoreState(int partition, int partitionCount, long hashSeed) {

@@ -105,7 +105,7 @@ final class StoreDirectory implements AutoCloseable {
                 recordSequence,
                 segments,
                 filterStages,
-                new StoredCheckpoint(point, cut.metadata()));
+                new StoredCheckpoint(point, cut.encodeMetadata()));
     }
 
     /** Ingests the records of a committed manifest and deletes the files that it does not refer to. Idempotent. */

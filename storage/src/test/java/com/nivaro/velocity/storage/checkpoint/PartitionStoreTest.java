@@ -52,7 +52,7 @@ class PartitionStoreTest {
         byte[] metadata = new byte[3 << 20];
         try (var fixture = new StoreFixture(directory, 0);
                 var records = new RecordGeneration(1)) {
-            fixture.store.writeCheckpoint(LogPoint.EMPTY, new CheckpointCut(records, chunks, 10, 9, metadata));
+            fixture.store.writeCheckpoint(LogPoint.EMPTY, new CheckpointCut(records, chunks, 10, 9, () -> metadata));
             fixture.reopenStore();
             List<byte[]> replayed = new ArrayList<>();
             fixture.store.replayWindowChunks(replayed::add);

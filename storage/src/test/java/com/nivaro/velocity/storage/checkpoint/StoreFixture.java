@@ -85,7 +85,7 @@ final class StoreFixture implements AutoCloseable {
                 records.put(key, 0, key.length, value, 0, value.length);
             }
             records.put(SHARED_KEY, 0, 1, value, 0, value.length);
-            var cut = new CheckpointCut(records, List.of(value), index + WINDOW_COUNT, index, value);
+            var cut = new CheckpointCut(records, List.of(value), index + WINDOW_COUNT, index, () -> value);
             store.writeCheckpoint(new LogPoint(index, index + 7, value), cut);
         }
     }

@@ -1,0 +1,25 @@
+package com.nivaro.velocity.protocol;
+
+/**
+ * Keeps a partition's numbers rising when an operator accepts data loss. The partition then continues from an earlier
+ * state in a new timeline, whose epochs, offsets and delta sequence numbers all exceed those that were lost. A timeline
+ * that starts because epochs grew by themselves is harmless. See {@code journal/robustness.md}.
+ */
+public final class Timelines {
+    public static final long EPOCHS_PER_TIMELINE = 1_000_000;
+
+    /** A lost history must have had fewer commands than this, which is over a year at 250,000 per second. */
+    private static final long MAX_LOST_COMMANDS = 1L << 43;
+
+    private Timelines() {}
+
+    /** Returns how many offsets are skipped between a command of {@code previousEpoch} and one of {@code epoch}. */
+    public static long getOffsetGap(long previousEpoch, long epoch) {
+        return (epoch / EPOCHS_PER_TIMELINE - previousEpoch / EPOCHS_PER_TIMELINE) * 2 * MAX_LOST_COMMANDS;
+    }
+
+    /** Returns what is added to the sequence numbers of the deltas that the command at {@code offset} produces. */
+    public static long getSequenceBase(long offset) {
+        return offset & -MAX_LOST_COMMANDS;
+    }
+}
