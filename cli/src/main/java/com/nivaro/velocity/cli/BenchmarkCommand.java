@@ -113,12 +113,13 @@ final class BenchmarkCommand implements Callable<Integer> {
         String cpus = plan.cpusPerNode() == 0
                 ? "sharing %d CPUs with the generator".formatted(allCpus.getCount())
                 : "of %d CPUs".formatted(plan.cpusPerNode());
-        return "%d nodes %s, %d shards each, %d partitions%s"
+        return "%d nodes %s, %d shards each, %d partitions%s%s"
                 .formatted(
                         plan.nodeCount(),
                         cpus,
                         plan.shardCount(),
                         plan.partitionCount(),
+                        plan.usesTls() ? ", TLS" : "",
                         pollsIdleCpus ? ", idle polling" : "");
     }
 

@@ -37,6 +37,7 @@ abstract class ClientCommand implements Callable<Integer> {
     public final Integer call() {
         try (VelocityClient client = VelocityClient.builder()
                 .servers(cluster.getServers())
+                .tls(cluster.createClientTls())
                 .timeout(timeout)
                 .connect()) {
             Output output = sendRequests(client);

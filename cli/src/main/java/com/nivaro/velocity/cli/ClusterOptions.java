@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +16,9 @@ final class ClusterOptions {
     @Option(names = "--servers", paramLabel = "HOST:PORT,...", description = "Addresses of nodes of any cluster.")
     private @Nullable String servers;
 
+    @Option(names = "--ca-file", paramLabel = "F", description = "Use TLS, and trust the PEM certificates in F.")
+    private @Nullable Path caFile;
+
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean json;
 
@@ -26,6 +30,15 @@ final class ClusterOptions {
             return servers;
         }
         throw new IllegalArgumentException("give exactly one of --directory and --servers");
+    }
+
+    /** Returns null for plaintext. A local cluster's directory says whether it uses TLS. */
+    @Nullable
+    ClientTls createClientTls() {
+        if (caFile != null) {
+            return ClientTls.fromCaFile(caFile);
+        }
+        return directory == null ? null : new LocalCluster(directory).createClientTls();
     }
 
     /** Returns the zones that this machine can send from: none with {@code --servers}. */

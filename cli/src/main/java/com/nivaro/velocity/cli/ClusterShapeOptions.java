@@ -35,6 +35,9 @@ final class ClusterShapeOptions {
     @Option(names = "--partitions", paramLabel = "N", description = "Default: shards x nodes, at least 6.")
     private @Nullable Integer partitionCount;
 
+    @Option(names = "--tls", negatable = true, description = "Use TLS, with a CA that is generated for the cluster.")
+    private @Nullable Boolean usesTls;
+
     /** Checks the schema, which cannot be replaced once the cluster exists. */
     ClusterSettings getSettings() {
         if (schemaFile != null) {
@@ -44,6 +47,7 @@ final class ClusterShapeOptions {
                 throw new UncheckedIOException(exception);
             }
         }
-        return new ClusterSettings(nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, null);
+        return new ClusterSettings(
+                nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, null, usesTls);
     }
 }

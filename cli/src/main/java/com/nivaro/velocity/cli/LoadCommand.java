@@ -32,8 +32,9 @@ final class LoadCommand implements Callable<Integer> {
         Workload workload = workloadOptions.loadWorkload(rate);
         Map<String, ThreadFactory> threadFactoryByZone =
                 cluster.getZones().stream().collect(Collectors.toMap(Function.identity(), cluster::getThreadFactory));
-        LoadReport report =
-                LoadRun.execute(workload, new LoadOptions(cluster.getServers(), threadFactoryByZone, System.err));
+        LoadReport report = LoadRun.execute(
+                workload,
+                new LoadOptions(cluster.getServers(), cluster.createClientTls(), threadFactoryByZone, System.err));
         System.out.println(cluster.isJson() ? report.toJson() : report.toTable().stripTrailing());
         return report.violationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }

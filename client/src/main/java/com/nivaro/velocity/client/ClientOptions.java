@@ -13,4 +13,5 @@ record ClientOptions(
         Duration timeout,
         ThreadFactory threadFactory,
         boolean readYourWrites,
-        int maxInFlight) {}
+        int maxInFlight,
+        @Nullable ClientTls tls) {}

@@ -117,6 +117,10 @@ final class Connection {
             if (!result.isSuccess()) {
                 replaceSocket(newChannel, String.valueOf(result.cause().getMessage()));
             } else if (newChannel.equals(channel)) {
+                ClientTls tls = pool.getTls();
+                if (tls != null && !startTls(newChannel, tls)) {
+                    return;
+                }
                 int prefixOffset = FrameType.HELLO.beginFrame(output);
                 new Hello(Hello.Role.CLIENT, shardIndex).write(output);
                 output.endLengthPrefix(prefixOffset);
@@ -171,6 +175,19 @@ final class Connection {
     void close() {
         closed = true;
         replaceSocket(channel, "closed by the client");
+    }
+
+    /** Returns false, and replaces the socket, if the application's {@code tls} gives no usable engine. */
+    private boolean startTls(Channel newChannel, ClientTls tls) {
+        try {
+            newChannel
+                    .pipeline()
+                    .addFirst(TlsHandlers.createClientHandler(tls, address.getHostString(), address.getPort()));
+            return true;
+        } catch (RuntimeException exception) {
+            replaceSocket(newChannel, "cannot create a TLS engine: " + exception);
+            return false;
+        }
     }
 
     private void replaceSocket(@Nullable Channel failedChannel, String reason) {
@@ -248,6 +265,11 @@ final class Connection {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            String tlsFailure = TlsHandlers.describeTlsFailure(cause);
+            if (tlsFailure != null) {
+                replaceSocket(context.channel(), tlsFailure);
+                return;
+            }
             if (!(cause instanceof IOException) && failureCount == 0) {
                 LOGGER.warn("closing the connection to shard {} of {}", shardIndex, address, cause);
             }

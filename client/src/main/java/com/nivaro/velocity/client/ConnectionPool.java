@@ -66,6 +66,11 @@ final class ConnectionPool {
         return connectionsByNode.getOrDefault(nodeId, List.of());
     }
 
+    @Nullable
+    ClientTls getTls() {
+        return options.tls();
+    }
+
     PartitionRoute getRoute(int partition) {
         return routes[partition];
     }

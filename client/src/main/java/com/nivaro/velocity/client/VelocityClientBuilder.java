@@ -22,6 +22,7 @@ public final class VelocityClientBuilder {
     private ThreadFactory threadFactory = new DefaultThreadFactory("velocity-client", true);
     private boolean readYourWrites;
     private int maxInFlight = 65_536;
+    private @Nullable ClientTls tls;
 
     VelocityClientBuilder() {}
 
@@ -72,13 +73,19 @@ public final class VelocityClientBuilder {
         return this;
     }
 
+    /** Turns TLS on, as in {@code tls(ClientTls.fromCaFile(path))}. The default, null, is plaintext. */
+    public VelocityClientBuilder tls(@Nullable ClientTls clientTls) {
+        tls = clientTls;
+        return this;
+    }
+
     /** Returns a client that connects in the background. Its calls wait for a node until their own timeout. */
     public VelocityClient build() {
         if (servers.isEmpty()) {
             throw new VelocityException(ErrorCode.INVALID_INPUT, "servers is required");
         }
         return new VelocityClient(
-                new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight));
+                new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls));
     }
 
     /** Returns a client once a node has answered. Throws {@code NO_QUORUM} after the timeout or 5 s, whichever is longer. */

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
@@ -18,6 +19,7 @@ import com.nivaro.velocity.server.storage.ReplicaStorage;
 import com.nivaro.velocity.server.storage.StorageThreads;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
@@ -39,6 +41,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -102,6 +105,8 @@ public final class Node implements AutoCloseable {
     private void openResources() throws IOException {
         long startNanos = System.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        NodeAddress self = config.layout().getNode(config.nodeId());
+        NodeTls tls = config.tlsFiles() == null ? null : register(new NodeTls(config.tlsFiles(), self.host()));
         NodeIdentity identity = NodeIdentity.fromConfig(config);
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
         long blockCacheBytes = Math.max(
@@ -114,9 +119,10 @@ public final class Node implements AutoCloseable {
         NetworkContext context = new NetworkContext(
                 config,
                 new NodeHello(config, identity.computeClusterFingerprint()),
-                new PeerAddresses(config.layout().getNodes()));
+                new PeerAddresses(config.layout().getNodes()),
+                tls);
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
-        startPeriodicTasks(monitor, context.addresses());
+        startPeriodicTasks(monitor, context);
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             shards.add(new ShardThread(shardIndex, context, log, monitor));
         }
@@ -130,7 +136,7 @@ public final class Node implements AutoCloseable {
         }
         register(new Acceptor(context, shards, transfers::serveTransfer)).startListening();
         shards.forEach(ShardThread::startThread);
-        register(startGateway());
+        register(startGateway(self, tls));
         LOGGER.info(
                 "node {} listens on {} with {} shards; start-up took {} ms",
                 config.nodeId(),
@@ -139,16 +145,15 @@ public final class Node implements AutoCloseable {
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
 
-    private HttpGateway startGateway() {
+    private HttpGateway startGateway(NodeAddress self, @Nullable NodeTls tls) {
         InetAddress host = config.listenAddress().getAddress();
-        String localServer = NetUtil.toSocketAddressString(new InetSocketAddress(
-                host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host,
-                config.listenAddress().getPort()));
-        return HttpGateway.start(
-                config.httpAddress(),
-                localServer,
-                config.layout().getNode(config.nodeId()).zone(),
-                this::isServing);
+        // The certificate is valid only for the advertised host.
+        String localServer = tls != null
+                ? NetUtil.toSocketAddressString(self.host(), self.port())
+                : NetUtil.toSocketAddressString(new InetSocketAddress(
+                        host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host,
+                        config.listenAddress().getPort()));
+        return HttpGateway.start(config.httpAddress(), localServer, self.zone(), tls, this::isServing);
     }
 
     private void buildShard(
@@ -173,12 +178,15 @@ public final class Node implements AutoCloseable {
         shard.buildShard(partitions, shards);
     }
 
-    private void startPeriodicTasks(ResourceMonitor monitor, PeerAddresses addresses) {
+    private void startPeriodicTasks(ResourceMonitor monitor, NetworkContext context) {
         ScheduledExecutorService scheduler = register(
                 Executors.newScheduledThreadPool(PERIODIC_THREAD_COUNT, NodeThreads.createFactory("periodic")));
         BiConsumer<Runnable, Duration> repeatTask = (task, interval) -> scheduler.scheduleWithFixedDelay(
                 () -> FatalErrors.runOrHalt(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
-        repeatTask.accept(addresses::resolveAddresses, SLOW_TASK_INTERVAL);
+        repeatTask.accept(context.addresses()::resolveAddresses, SLOW_TASK_INTERVAL);
+        if (context.tls() != null) {
+            repeatTask.accept(context.tls()::reloadFiles, SLOW_TASK_INTERVAL);
+        }
         repeatTask.accept(monitor::updateShortage, FAST_TASK_INTERVAL);
         repeatTask.accept(monitor::refillPageReserve, FAST_TASK_INTERVAL);
         repeatTask.accept(monitor::measureStateDirectory, SLOW_TASK_INTERVAL);

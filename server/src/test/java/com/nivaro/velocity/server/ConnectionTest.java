@@ -3,6 +3,7 @@ package com.nivaro.velocity.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -21,9 +22,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.security.NoSuchAlgorithmException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -53,6 +57,22 @@ final class ConnectionTest {
             assertThat(FrameType.read(welcome)).isEqualTo(FrameType.WELCOME);
             assertThat(Welcome.read(welcome).shardCount()).isEqualTo(2);
             assertThat(readResponse(socket).readByte()).isEqualTo(Responses.STATUS_OK);
+        }
+    }
+
+    @Test
+    void tellsTlsClientThatNodeUsesPlaintext() throws NoSuchAlgorithmException {
+        try (VelocityClient client = VelocityClient.builder()
+                .servers("127.0.0.1:" + cluster.getPort(1))
+                .tls(SSLContext.getDefault()::createSSLEngine)
+                .timeout(Duration.ofMillis(50))
+                .build()) {
+            InProcessCluster.waitUntil(
+                    "the error names the cause",
+                    () -> client.readAsync("transactions", "card", "c1")
+                            .handle((_, failure) -> String.valueOf(failure))
+                            .join()
+                            .contains("the other side does not use TLS"));
         }
     }
 

@@ -74,6 +74,13 @@ final class ConfigSection {
         throw createValueError(key, "an integer from %d to %d".formatted(minimum, maximum));
     }
 
+    boolean getBoolean(String key) {
+        if (getValue(key) instanceof Boolean value) {
+            return value;
+        }
+        throw createValueError(key, "true or false");
+    }
+
     UUID getUuid(String key) {
         return UUID.fromString(matchValue(key, UUID_TEXT, "a UUID").group());
     }
@@ -95,6 +102,10 @@ final class ConfigSection {
             throw createValueError(key, expectedForm);
         }
         return InetSocketAddress.createUnresolved(matcher.group(1) != null ? matcher.group(1) : matcher.group(2), port);
+    }
+
+    ConfigSection getSection(String key, List<String> knownKeys) {
+        return new ConfigSection(location + ": " + key, values.get(key), knownKeys);
     }
 
     List<ConfigSection> getSections(String key, List<String> knownKeys) {

@@ -27,6 +27,7 @@ public record NodeConfig(
         String schemaText,
         InetSocketAddress listenAddress,
         InetSocketAddress httpAddress,
+        @Nullable TlsFiles tlsFiles,
         int shardCount,
         long memoryBudgetBytes,
         long walSizeLimitBytes,
@@ -43,6 +44,8 @@ public record NodeConfig(
             "nodes",
             "listen_address",
             "http_address",
+            "tls",
+            "allow_plaintext",
             "shard_count",
             "memory_budget",
             "wal_size_limit",
@@ -58,6 +61,12 @@ public record NodeConfig(
                 .findFirst()
                 .orElseThrow(() -> root.createError("node_id=%d is not listed in nodes".formatted(nodeId)));
         InetSocketAddress listenAddress = resolveAddress(root, "listen_address", node.host(), node.port());
+        InetSocketAddress httpAddress = resolveAddress(root, "http_address", "127.0.0.1", listenAddress.getPort() + 1);
+        boolean allowsPlaintext = root.hasKey("allow_plaintext") && root.getBoolean("allow_plaintext");
+        if (!root.hasKey("tls") && !allowsPlaintext) {
+            requireLoopback(root, "listen_address", listenAddress);
+            requireLoopback(root, "http_address", httpAddress);
+        }
         Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
         String schemaText = readText(schemaFile);
         return new NodeConfig(
@@ -67,7 +76,8 @@ public record NodeConfig(
                 Schema.parse(schemaText, schemaFile.toString()),
                 schemaText,
                 listenAddress,
-                resolveAddress(root, "http_address", "127.0.0.1", listenAddress.getPort() + 1),
+                httpAddress,
+                root.hasKey("tls") ? TlsFiles.parseSection(root, file) : null,
                 root.hasKey("shard_count")
                         ? root.getInt("shard_count", 1, MAX_SHARD_COUNT)
                         : computeDefaultShardCount(layout, nodeId),
@@ -126,6 +136,13 @@ public record NodeConfig(
             throw root.createError("cannot resolve host %s of %s".formatted(address.getHostString(), key));
         }
         return resolved;
+    }
+
+    private static void requireLoopback(ConfigSection root, String key, InetSocketAddress address) {
+        if (!address.getAddress().isLoopbackAddress()) {
+            throw root.createError("%s=%s:%d is not a loopback address; add a tls section, or set allow_plaintext: true"
+                    .formatted(key, address.getHostString(), address.getPort()));
+        }
     }
 
     /** Leaves a quarter of the CPUs to the log, lookups, checkpoints and the collector, and no shard empty. */

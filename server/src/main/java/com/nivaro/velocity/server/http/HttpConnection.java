@@ -1,7 +1,9 @@
 package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -40,6 +42,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private final ApiHandler api;
     private final BufferBudget budget;
+    private final boolean requiresTls;
 
     /** Decoded messages, and the end of the input, that wait for the current response. */
     private final Queue<Object> waitingMessages = new ArrayDeque<>();
@@ -54,9 +57,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean receivingBody;
     private boolean keepAlive = true;
 
-    HttpConnection(ApiHandler api, BufferBudget budget) {
+    HttpConnection(ApiHandler api, BufferBudget budget, boolean requiresTls) {
         this.api = api;
         this.budget = budget;
+        this.requiresTls = requiresTls;
     }
 
     @Override
@@ -89,7 +93,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-        if (!(cause instanceof IOException)) {
+        if (!(cause instanceof IOException) && TlsHandlers.describeTlsFailure(cause) == null) {
             LOGGER.warn("closing an HTTP connection after {}", cause.getClass().getName());
         }
         context.close();
@@ -133,6 +137,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         request = head;
         receivingBody = true;
         keepAlive = HttpUtil.isKeepAlive(head);
+        if (requiresTls && !NodeTls.isEncrypted(context.channel())) {
+            keepAlive = false;
+            sendResponse(context, head, Problem.of(ErrorCode.INCOMPATIBLE, "the node requires TLS; use https://"));
+            return;
+        }
         long contentLength = HttpUtil.getContentLength(head, 0L);
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
         if (contentLength > MAX_BODY_BYTES) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -19,6 +20,7 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The HTTP API of one node, on an embedded client; see {@code docs/http-api.md}. */
 public final class HttpGateway implements AutoCloseable {
@@ -43,26 +45,33 @@ public final class HttpGateway implements AutoCloseable {
      * Starts listening at once. Requests wait, until their timeout, for {@code localServer} to answer.
      *
      * @param localServer {@code host:port} of this node's binary protocol
+     * @param tls secures both HTTP and the embedded client; null for plaintext
      * @param isServing the readiness of this node; called on the gateway's threads
      * @throws UncheckedIOException if {@code address} cannot be bound
      */
     public static HttpGateway start(
-            InetSocketAddress address, String localServer, String zone, BooleanSupplier isServing) {
+            InetSocketAddress address,
+            String localServer,
+            String zone,
+            @Nullable NodeTls tls,
+            BooleanSupplier isServing) {
         // Parsed events take a few times the size of their JSON.
         long bufferLimitBytes = Math.clamp(
                 Runtime.getRuntime().maxMemory() / 16, 2L * HttpConnection.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
-        return start(address, localServer, zone, isServing, new BufferBudget(bufferLimitBytes));
+        return start(address, localServer, zone, tls, isServing, new BufferBudget(bufferLimitBytes));
     }
 
     static HttpGateway start(
             InetSocketAddress address,
             String localServer,
             String zone,
+            @Nullable NodeTls tls,
             BooleanSupplier isServing,
             BufferBudget budget) {
         VelocityClient client = VelocityClient.builder()
                 .servers(localServer)
                 .zone(zone)
+                .tls(tls)
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -74,7 +83,7 @@ public final class HttpGateway implements AutoCloseable {
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childHandler(new ConnectionInitializer(new ApiHandler(client, isServing), budget))
+                .childHandler(new ConnectionInitializer(new ApiHandler(client, isServing), budget, tls))
                 .bind(address)
                 .awaitUninterruptibly();
         HttpGateway gateway = new HttpGateway(client, group, bindFuture.channel());
@@ -109,10 +118,12 @@ public final class HttpGateway implements AutoCloseable {
     private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
         private final ApiHandler api;
         private final BufferBudget budget;
+        private final @Nullable NodeTls tls;
         private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
-        ConnectionInitializer(ApiHandler api, BufferBudget budget) {
+        ConnectionInitializer(ApiHandler api, BufferBudget budget, @Nullable NodeTls tls) {
             this.api = api;
+            this.tls = tls;
             this.budget = budget;
         }
 
@@ -123,6 +134,9 @@ public final class HttpGateway implements AutoCloseable {
                 return;
             }
             channel.closeFuture().addListener(closed -> connectionPermits.release());
+            if (tls != null) {
+                channel.pipeline().addLast(tls.createHttpHandler());
+            }
             HttpDecoderConfig config = new HttpDecoderConfig()
                     .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
                     .setMaxHeaderSize(MAX_HEADER_BYTES)
@@ -132,7 +146,7 @@ public final class HttpGateway implements AutoCloseable {
                             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                             new HttpRequestDecoder(config),
                             new HttpResponseEncoder(),
-                            new HttpConnection(api, budget));
+                            new HttpConnection(api, budget, tls != null));
         }
     }
 }

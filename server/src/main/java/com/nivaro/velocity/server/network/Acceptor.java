@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.tls.NodeTls;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -31,7 +32,7 @@ import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections, reads their HELLO, and hands each to its shard's thread or to a checkpoint transfer. */
+/** Accepts connections, completes their TLS handshake, reads their HELLO, and hands each to its shard's thread or to a checkpoint transfer. */
 public final class Acceptor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
     private static final long HELLO_TIMEOUT_SECONDS = 10;
@@ -77,6 +78,9 @@ public final class Acceptor implements AutoCloseable {
                         channel.config()
                                 .setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(
                                         MIN_READ_BYTES, MIN_READ_BYTES, MAX_READ_BYTES));
+                        if (context.tls() != null) {
+                            channel.pipeline().addLast(context.tls().createBinaryHandler());
+                        }
                         channel.pipeline().addLast(new HelloHandler(channel));
                     }
                 })
@@ -119,6 +123,10 @@ public final class Acceptor implements AutoCloseable {
             if (FrameType.read(frame) != FrameType.HELLO) {
                 throw new MalformedDataException("the first frame must be HELLO");
             }
+            if (context.tls() != null && !NodeTls.isEncrypted(channel)) {
+                refuseConnection(ErrorCode.INCOMPATIBLE, "the node requires TLS, but the connection is plaintext");
+                return;
+            }
             try {
                 routeConnection(Hello.read(frame), frame);
             } catch (VelocityException exception) {
@@ -129,7 +137,15 @@ public final class Acceptor implements AutoCloseable {
         @Override
         void onMalformedInput(MalformedDataException exception) {
             refuseConnection(
-                    ErrorCode.INVALID_INPUT, "this port speaks the binary protocol: " + exception.getMessage());
+                    ErrorCode.INVALID_INPUT,
+                    frames.startsWithTlsHandshake()
+                            ? "the connection uses TLS, but the node's configuration has no tls section"
+                            : "this port speaks the binary protocol: " + exception.getMessage());
+        }
+
+        @Override
+        void onTlsFailure(String description) {
+            logRefusal(description);
         }
 
         private void routeConnection(Hello hello, ByteReader rest) {
@@ -140,19 +156,28 @@ public final class Acceptor implements AutoCloseable {
                     releaseChannel(CLIENT_READS_PER_ITERATION, () -> shard.adoptClient(channel, frames));
                 }
                 case PEER -> {
-                    int nodeId = context.hello().verifySender(rest);
+                    int nodeId = authenticateNode(rest);
                     releaseChannel(
                             PEER_READS_PER_ITERATION,
                             () -> shard.adoptPeer(channel, frames, nodeId, hello.shardIndex()));
                 }
                 case CHECKPOINT_TRANSFER -> {
-                    context.hello().verifySender(rest);
+                    authenticateNode(rest);
                     ChannelStreams streams = new ChannelStreams(channel, frames.takeRemainingBytes());
                     channel.pipeline().replace(this, null, streams.createHandler());
                     Sockets.sendBuffer(channel, NodeHello.createAcceptance());
                     transferHandler.accept(streams);
                 }
             }
+        }
+
+        private int authenticateNode(ByteReader rest) {
+            int nodeId = context.hello().verifySender(rest);
+            if (context.tls() != null) {
+                NodeTls.requireNodeCertificate(
+                        channel, context.config().layout().getNode(nodeId));
+            }
+            return nodeId;
         }
 
         private void admitClient() {
@@ -168,20 +193,25 @@ public final class Acceptor implements AutoCloseable {
             channel.config()
                     .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
                     .maxMessagesPerRead(readsPerIteration);
-            channel.pipeline().remove(this);
             channel.deregister().addListener(deregistered -> {
                 if (channel.isActive()) {
+                    // Until now this handler buffered the further TLS records of the read that held HELLO.
+                    channel.pipeline().remove(this);
                     adoption.run();
                 }
             });
         }
 
-        private void refuseConnection(ErrorCode code, String message) {
+        private void logRefusal(String message) {
             long nowNanos = System.nanoTime();
             if (nowNanos >= nextRefusalLogNanos) {
                 nextRefusalLogNanos = nowNanos + REFUSAL_LOG_INTERVAL_NANOS;
                 LOGGER.warn("refused a connection from {}: {}", channel.remoteAddress(), message);
             }
+        }
+
+        private void refuseConnection(ErrorCode code, String message) {
+            logRefusal(message);
             ByteWriter writer = new ByteWriter();
             Responses.writeError(writer, 0, code, message);
             Sockets.sendBuffer(channel, writer);

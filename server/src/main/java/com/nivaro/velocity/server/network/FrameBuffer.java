@@ -45,6 +45,12 @@ final class FrameBuffer {
         return frame.wrap(bytes.getArray(), readOffset - length, length);
     }
 
+    /** Returns whether the unread bytes start with the type and major version of a TLS handshake record. */
+    boolean startsWithTlsHandshake() {
+        byte[] array = bytes.getArray();
+        return bytes.getSize() - readOffset >= 2 && array[readOffset] == 0x16 && array[readOffset + 1] == 0x03;
+    }
+
     byte[] takeRemainingBytes() {
         byte[] remaining = Arrays.copyOfRange(bytes.getArray(), readOffset, bytes.getSize());
         readOffset = bytes.getSize();

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.network;
 
+import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.server.threads.FatalErrors;
@@ -31,6 +32,9 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         LOGGER.warn("closing the connection with {}: {}", channel.remoteAddress(), exception.getMessage());
         channel.close();
     }
+
+    /** Called before the connection is closed because of a certificate or an invalid TLS record. */
+    void onTlsFailure(String description) {}
 
     /** Leaves further frames in {@link #frames}. */
     final void stopReceiving() {
@@ -67,6 +71,10 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         // Only the transport's failures get here. Some are unchecked, such as NotYetConnectedException.
         if (cause instanceof Exception) {
             LOGGER.debug("the connection with {} failed", channel.remoteAddress(), cause);
+            String tlsFailure = TlsHandlers.describeTlsFailure(cause);
+            if (tlsFailure != null) {
+                onTlsFailure(tlsFailure);
+            }
             context.close();
         } else {
             FatalErrors.haltProcess(Thread.currentThread(), cause);

@@ -1,11 +1,13 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.client.NettyTransport;
+import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
@@ -70,7 +72,7 @@ final class PeerLink {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel created) {
-                        created.pipeline().addLast(new AnswerHandler(created));
+                        // The handlers are added to the attempt that connects first.
                     }
                 });
     }
@@ -137,6 +139,42 @@ final class PeerLink {
             return;
         }
         channel = connected;
+        NodeTls tls = context.tls();
+        if (tls == null) {
+            sendHello(connected);
+            return;
+        }
+        deadlineNanos = Long.MAX_VALUE;
+        OutgoingHandshake.secureChannel(
+                        connected, tls, context.config().layout().getNode(nodeId))
+                .addListener(handshake -> {
+                    if (handshake.isSuccess()) {
+                        sendHello(connected);
+                    } else {
+                        abandonHandshake(handshake.cause());
+                    }
+                });
+    }
+
+    private void abandonHandshake(Throwable cause) {
+        String rejection = TlsHandlers.describeTlsFailure(cause);
+        if (rejection != null) {
+            logRejection(rejection);
+        }
+        channel = null;
+        deadlineNanos = System.nanoTime() + (rejection == null ? RETRY_DELAY_NANOS : REJECTION_DELAY_NANOS);
+    }
+
+    private void logRejection(String rejection) {
+        if (shardIndex == 0 && !rejection.equals(lastRejection)) {
+            LOGGER.error(
+                    "cannot join node {} at {}: {}", nodeId, context.addresses().findAddress(nodeId), rejection);
+        }
+        lastRejection = rejection;
+    }
+
+    private void sendHello(Channel connected) {
+        connected.pipeline().addLast(new AnswerHandler(connected));
         deadlineNanos = System.nanoTime() + HANDSHAKE_TIMEOUT_NANOS;
         Sockets.sendBuffer(connected, context.hello().createFrame(new Hello(Hello.Role.PEER, shardIndex), nodeId));
     }
@@ -161,13 +199,18 @@ final class PeerLink {
 
         @Override
         void onMalformedInput(MalformedDataException exception) {
-            String rejection = String.valueOf(exception.getMessage());
-            if (shardIndex == 0 && !rejection.equals(lastRejection)) {
-                LOGGER.error("cannot join node {} at {}: {}", nodeId, channel.remoteAddress(), rejection);
-            }
-            lastRejection = rejection;
+            logRejection(String.valueOf(exception.getMessage()));
             retryDelayNanos = REJECTION_DELAY_NANOS;
             channel.close();
+        }
+
+        /** In TLS 1.3 a client learns that its certificate was refused only after its own handshake. */
+        @Override
+        void onTlsFailure(String description) {
+            if (!accepted) {
+                logRejection(description);
+                retryDelayNanos = REJECTION_DELAY_NANOS;
+            }
         }
 
         @Override

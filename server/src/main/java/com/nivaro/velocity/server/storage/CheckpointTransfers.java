@@ -59,6 +59,10 @@ public final class CheckpointTransfers {
             socket.connect(address, CONNECT_TIMEOUT_MILLIS);
             socket.setSoTimeout(ChannelStreams.TIMEOUT_MILLIS);
             socket.setTcpNoDelay(true);
+            if (context.tls() != null) {
+                socket = context.tls()
+                        .secureSocket(socket, context.config().layout().getNode(sourceNodeId));
+            }
             InputStream input = socket.getInputStream();
             OutputStream output = socket.getOutputStream();
             output.write(context.hello()

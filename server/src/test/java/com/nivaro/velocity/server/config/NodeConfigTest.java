@@ -47,6 +47,21 @@ final class NodeConfigTest {
         assertThat(config.getPartitions()).hasSize(18);
     }
 
+    @ParameterizedTest
+    @CsvSource({"listen_address", "http_address"})
+    void listensBeyondLoopbackOnlyWithTlsOrExplicitPlaintext(String key) throws IOException {
+        String settings = SETTINGS + key + ": 0.0.0.0:7500\n";
+        assertThatThrownBy(() -> loadConfig(settings, SCHEMA))
+                .hasMessageContaining(key + "=0.0.0.0:7500 is not a loopback address");
+        assertThatThrownBy(() -> loadConfig(settings + "allow_plaintext: false", SCHEMA))
+                .hasMessageContaining("is not a loopback address");
+        assertThat(loadConfig(settings + "allow_plaintext: true", SCHEMA).tlsFiles())
+                .isNull();
+        assertThat(loadConfig(settings + "tls: {certificate: a, key: b, ca: c}", SCHEMA)
+                        .tlsFiles())
+                .isEqualTo(new TlsFiles(directory.resolve("a"), directory.resolve("b"), directory.resolve("c")));
+    }
+
     @Test
     void parsesSizesAndNegativeDurations() throws IOException {
         NodeConfig config = loadConfig(SETTINGS + "memory_budget: 12GiB\nclock_offset: -24h\n", SCHEMA);

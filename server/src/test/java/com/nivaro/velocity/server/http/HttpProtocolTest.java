@@ -30,6 +30,7 @@ class HttpProtocolTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 "127.0.0.1:" + silentNode.getLocalPort(),
                 "a",
+                null,
                 () -> true,
                 new BufferBudget(BUDGET_BYTES));
         http = new RawHttpConnection(gateway.getAddress().getPort());
@@ -160,7 +161,7 @@ class HttpProtocolTest {
     @Test
     void namesTheAddressThatIsInUse() {
         assertThatThrownBy(() -> HttpGateway.start(
-                        gateway.getAddress(), "127.0.0.1:" + silentNode.getLocalPort(), "a", () -> true))
+                        gateway.getAddress(), "127.0.0.1:" + silentNode.getLocalPort(), "a", null, () -> true))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("http_address");
     }

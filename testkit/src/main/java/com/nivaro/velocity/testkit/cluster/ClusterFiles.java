@@ -6,9 +6,11 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
@@ -31,6 +33,10 @@ record ClusterFiles(Path directory) {
 
     boolean hasState() {
         return Files.exists(getStateFile());
+    }
+
+    LocalAuthority getAuthority() {
+        return new LocalAuthority(directory.resolve("tls"));
     }
 
     void checkExists() {
@@ -78,7 +84,22 @@ record ClusterFiles(Path directory) {
                     .put("schema", "../" + SCHEMA_FILE_NAME)
                     .put("partition_count", state.plan().partitionCount())
                     .put("shard_count", state.plan().shardCount())
-                    .put("http_address", node.httpUrl().replace("http://", ""));
+                    .put("http_address", URI.create(node.httpUrl()).getAuthority());
+            config.remove("tls");
+            if (state.plan().usesTls()) {
+                // A restarted zone lab has other addresses, so certificates are named after their host.
+                String host = URI.create(node.httpUrl()).getHost();
+                LocalAuthority authority = getAuthority();
+                authority.issueCertificate(host, host);
+                Path base = Objects.requireNonNull(node.getConfigFile().getParent());
+                config.putObject("tls")
+                        .put(
+                                "certificate",
+                                base.relativize(authority.getCertificateFile(host))
+                                        .toString())
+                        .put("key", base.relativize(authority.getKeyFile(host)).toString())
+                        .put("ca", base.relativize(authority.getCaFile()).toString());
+            }
             ArrayNode members = config.putArray("nodes");
             for (LocalNode member : state.nodes()) {
                 members.addObject()

@@ -29,7 +29,8 @@ public record ClusterPlan(
         int cpusPerNode,
         int shardCount,
         int partitionCount,
-        @Nullable Long zoneRoundTripMicros) {
+        @Nullable Long zoneRoundTripMicros,
+        boolean usesTls) {
     private static final int MAX_NODE_COUNT = 300;
     private static final int MAX_SHARD_COUNT = 64;
 
@@ -63,7 +64,8 @@ public record ClusterPlan(
                 requireNonNullElse(
                         settings.partitionCount(),
                         Math.clamp((long) shardCount * nodeCount, 6, Limits.MAX_PARTITION_COUNT)),
-                convertToMicros(settings.zoneRoundTrip()));
+                convertToMicros(settings.zoneRoundTrip()),
+                requireNonNullElse(settings.usesTls(), false));
     }
 
     /** Returns this plan with the values that {@code settings} specifies. The data's placement cannot change. */
@@ -77,7 +79,8 @@ public record ClusterPlan(
                 requireNonNullElse(settings.cpusPerNode(), cpusPerNode),
                 requireNonNullElse(settings.shardCount(), shardCount),
                 partitionCount,
-                settings.zoneRoundTrip() == null ? zoneRoundTripMicros : convertToMicros(settings.zoneRoundTrip()));
+                settings.zoneRoundTrip() == null ? zoneRoundTripMicros : convertToMicros(settings.zoneRoundTrip()),
+                requireNonNullElse(settings.usesTls(), usesTls));
     }
 
     CpuSet getNodeCpus(int nodeId, CpuSet allowedCpus) {

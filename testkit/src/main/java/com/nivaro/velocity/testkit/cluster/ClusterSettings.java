@@ -12,19 +12,23 @@ public record ClusterSettings(
         @Nullable Integer cpusPerNode,
         @Nullable Integer shardCount,
         @Nullable Integer partitionCount,
-        @Nullable Duration zoneRoundTrip) {
-    public static final ClusterSettings DEFAULTS = new ClusterSettings(null, null, null, null, null, null, null);
+        @Nullable Duration zoneRoundTrip,
+        @Nullable Boolean usesTls) {
+    public static final ClusterSettings DEFAULTS = new ClusterSettings(null, null, null, null, null, null, null, null);
 
     /** Returns these settings with the zone lab at {@code roundTrip}, or without asking for a lab if it is null. */
     public ClusterSettings withZoneRoundTrip(@Nullable Duration roundTrip) {
-        return new ClusterSettings(nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, roundTrip);
+        return new ClusterSettings(
+                nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, roundTrip, usesTls);
     }
 
     public ClusterSettings withCpusPerNode(int count) {
-        return new ClusterSettings(nodeCount, basePort, schemaFile, count, shardCount, partitionCount, zoneRoundTrip);
+        return new ClusterSettings(
+                nodeCount, basePort, schemaFile, count, shardCount, partitionCount, zoneRoundTrip, usesTls);
     }
 
     public ClusterSettings withShardCount(int count) {
-        return new ClusterSettings(nodeCount, basePort, schemaFile, cpusPerNode, count, partitionCount, zoneRoundTrip);
+        return new ClusterSettings(
+                nodeCount, basePort, schemaFile, cpusPerNode, count, partitionCount, zoneRoundTrip, usesTls);
     }
 }

@@ -28,7 +28,7 @@ public record ClusterState(
                             zone,
                             0,
                             host + ":" + port,
-                            "http://" + host + ":" + (port + 1),
+                            (plan.usesTls() ? "https://" : "http://") + host + ":" + (port + 1),
                             directory.resolve("node-" + nodeId, "data").toString(),
                             plan.getNodeCpus(nodeId, allowedCpus).formatList());
                 })

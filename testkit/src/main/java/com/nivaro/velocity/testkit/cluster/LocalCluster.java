@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.cluster;
 
+import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.testkit.lab.LabOptions;
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
@@ -21,6 +22,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A cluster of detached node processes on this machine. Its state is in {@code cluster.json}, so any process can open
@@ -142,13 +144,14 @@ public final class LocalCluster {
     public void waitUntilServing() {
         List<LocalNode> nodes = getNodes();
         List<LocalNode> pendingNodes = new ArrayList<>(nodes);
+        ReadinessProbe probe = new ReadinessProbe(getAuthority());
         boolean allServe = Polling.waitUntil(SERVING_TIMEOUT, () -> {
             for (LocalNode node : nodes) {
                 if (!node.getProcess().isRunning()) {
                     throw new IllegalStateException(describeNodeFailure(node, "exited"));
                 }
             }
-            pendingNodes.removeIf(ReadinessProbe::isServing);
+            pendingNodes.removeIf(probe::isServing);
             return pendingNodes.isEmpty();
         });
         if (!allServe) {
@@ -184,6 +187,17 @@ public final class LocalCluster {
         return state.nodes().stream().map(LocalNode::address).collect(Collectors.joining(","));
     }
 
+    /** Returns the issuer of the nodes' certificates, or null if the cluster uses plaintext. */
+    public @Nullable LocalAuthority getAuthority() {
+        return getState().plan().usesTls() ? files.getAuthority() : null;
+    }
+
+    /** Returns what a client of this cluster passes to {@code VelocityClientBuilder.tls}. */
+    public @Nullable ClientTls createClientTls() {
+        LocalAuthority authority = getAuthority();
+        return authority == null ? null : ClientTls.fromCaFile(authority.getCaFile());
+    }
+
     public List<String> getZones() {
         return LabTopology.ZONES;
     }
@@ -200,7 +214,7 @@ public final class LocalCluster {
     public LoadOptions createLoadOptions(PrintStream progress) {
         Map<String, ThreadFactory> threadFactoryByZone = new TreeMap<>();
         getZones().forEach(zone -> threadFactoryByZone.put(zone, getThreadFactory(zone)));
-        return new LoadOptions(getServers(), threadFactoryByZone, progress);
+        return new LoadOptions(getServers(), createClientTls(), threadFactoryByZone, progress);
     }
 
     public ZoneLab getLab() {

@@ -41,6 +41,7 @@ final class ClientPool implements AutoCloseable {
         ClientPool pool;
         try (VelocityClient discoveryClient = VelocityClient.builder()
                 .servers(options.servers())
+                .tls(options.tls())
                 .threadFactory(factories.values().stream().findAny().orElse(DEFAULT_THREAD_FACTORY))
                 .connect()) {
             requirePaymentsSchema(discoveryClient);
@@ -76,6 +77,7 @@ final class ClientPool implements AutoCloseable {
         for (int index = 0; index < clientCount; index++) {
             clients.add(VelocityClient.builder()
                     .servers(options.servers())
+                    .tls(options.tls())
                     .zone(zones.get(index % zones.size()))
                     .threadFactory(getThreadFactory(index % zones.size()))
                     .timeout(workload.timeout())

@@ -51,10 +51,10 @@ public final class Programs {
         return command;
     }
 
-    /** Searches PATH, then the directories of the network tools, which PATH often lacks. */
+    /** Searches PATH, then the directories of the network tools, which PATH often lacks. Accepts an absolute path. */
     public static String findProgram(String name) {
         return Stream.of((System.getenv("PATH") + ":/usr/sbin:/sbin").split(":"))
-                .map(directory -> Path.of(directory, name))
+                .map(directory -> Path.of(directory).resolve(name))
                 .filter(path -> Files.isRegularFile(path) && Files.isExecutable(path))
                 .findFirst()
                 .orElseThrow(() -> new IllegalStateException("the program `%s` is not installed".formatted(name)))

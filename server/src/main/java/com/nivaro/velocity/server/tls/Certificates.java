@@ -1,0 +1,107 @@
+package com.nivaro.velocity.server.tls;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.netty.util.NetUtil;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.security.GeneralSecurityException;
+import java.security.InvalidKeyException;
+import java.security.KeyFactory;
+import java.security.KeyStore;
+import java.security.PrivateKey;
+import java.security.PublicKey;
+import java.security.Signature;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateParsingException;
+import java.security.cert.X509Certificate;
+import java.security.spec.PKCS8EncodedKeySpec;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/** Parses and checks certificates and keys. */
+final class Certificates {
+    private static final Pattern PRIVATE_KEY =
+            Pattern.compile("-----BEGIN PRIVATE KEY-----([A-Za-z0-9+/=\\s]+)-----END PRIVATE KEY-----");
+
+    // Types of subject alternative names, from RFC 5280.
+    private static final Integer DNS_NAME = 2;
+    private static final Integer IP_ADDRESS = 7;
+
+    /** TLS 1.3 has no key exchange names, so this is what the JDK passes to a trust manager. */
+    private static final String AUTHENTICATION_TYPE = "UNKNOWN";
+
+    private Certificates() {}
+
+    static X509Certificate[] parseCertificates(String pem) throws CertificateException {
+        X509Certificate[] certificates = CertificateFactory.getInstance("X.509")
+                .generateCertificates(new ByteArrayInputStream(pem.getBytes(ISO_8859_1)))
+                .toArray(X509Certificate[]::new);
+        if (certificates.length == 0) {
+            throw new CertificateException("the file holds no PEM certificate");
+        }
+        return certificates;
+    }
+
+    /** Returns the key in {@code pem}, if it is the counterpart of {@code publicKey}. */
+    static PrivateKey parsePrivateKey(String pem, PublicKey publicKey) throws GeneralSecurityException {
+        Matcher matcher = PRIVATE_KEY.matcher(pem);
+        if (!matcher.find()) {
+            throw new InvalidKeyException(
+                    "expected an unencrypted PKCS#8 key (BEGIN PRIVATE KEY); convert with `openssl pkcs8 -topk8 -nocrypt`");
+        }
+        Signature signature = Signature.getInstance(
+                switch (publicKey.getAlgorithm()) {
+                    case "RSA" -> "SHA256withRSA";
+                    case "EC" -> "SHA256withECDSA";
+                    default ->
+                        throw new InvalidKeyException("expected an RSA or EC key, not " + publicKey.getAlgorithm());
+                });
+        PrivateKey key = KeyFactory.getInstance(publicKey.getAlgorithm())
+                .generatePrivate(new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(matcher.group(1))));
+        signature.initSign(key);
+        byte[] signed = signature.sign();
+        signature.initVerify(publicKey);
+        if (!signature.verify(signed)) {
+            throw new InvalidKeyException("the key does not belong to the certificate");
+        }
+        return key;
+    }
+
+    /** Throws unless a holder of {@code authorities} accepts {@code chain} now, from both a server and a client. */
+    static void verifyChain(X509Certificate[] chain, X509Certificate[] authorities)
+            throws GeneralSecurityException, IOException {
+        KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
+        store.load(null, null);
+        for (X509Certificate authority : authorities) {
+            store.setCertificateEntry("ca-" + store.size(), authority);
+        }
+        TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        factory.init(store);
+        X509TrustManager trustManager = (X509TrustManager) factory.getTrustManagers()[0];
+        chain[0].checkValidity();
+        trustManager.checkServerTrusted(chain, AUTHENTICATION_TYPE);
+        trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
+    }
+
+    /** Returns whether {@code host} is a subject alternative name. A wildcard identifies no node, so it never matches. */
+    static boolean namesHost(X509Certificate certificate, String host) throws CertificateParsingException {
+        Collection<List<?>> names = certificate.getSubjectAlternativeNames();
+        byte[] address = NetUtil.createByteArrayFromIpAddressString(host);
+        return names != null
+                && names.stream()
+                        .anyMatch(name -> name.get(1) instanceof String value
+                                && (address == null
+                                        ? DNS_NAME.equals(name.getFirst()) && value.equalsIgnoreCase(host)
+                                        : IP_ADDRESS.equals(name.getFirst())
+                                                && Arrays.equals(
+                                                        address, NetUtil.createByteArrayFromIpAddressString(value))));
+    }
+}
