@@ -1,0 +1,60 @@
+# Load generator and history checker
+
+## Problem
+
+The generator must offer about 1.3 million requests/s with its own p99.9 send delay under 1 ms, and verify answers exactly
+while nodes fail. The hot merchant alone has 15 million events in a window at 1,000,000/s.
+
+All figures are single runs on a shared 32-vCPU virtual machine with a load average of 14 to 30, so tails are noisy.
+Capacity runs used a throwaway one-thread server that answers at once with constant values: 3 nodes of 6 shards on
+loopback, hence 108 connections of 6 clients.
+
+## Verification
+
+| Question | Choice | Rejected, without building it |
+|---|---|---|
+| Events of earlier runs | Verified keys and all ids contain a per-run nonce; other keys are shared between runs | Reading a baseline first: its events expire at unknown times. Cost of the choice: the hot keys' partitions differ between runs, and their windows start empty. |
+| When to check | After the traffic, once unknown outcomes are resolved | Online: an unknown outcome leaves every later answer of its key open, and checking takes CPU from the senders |
+| Window sums | Sort events and answers by offset, and sweep with a Fenwick tree over milliseconds | Prefix sums by offset: times are up to 5 s out of order, so each hot-merchant read would scan thousands of events per source |
+| Real-time order | Per partition and per key, the earliest acknowledgement of each suffix and the latest send of each prefix | A general linearizability search: positions already give the order |
+| Storage | Off-heap rows in small chunks | Heap arrays, which would tie the length of a run to the heap size; files, which would compete with the nodes' fsync |
+| Old charges | Recomputed from seed and index, with one bit for "acknowledged" | A reservoir, whose few charges would stay in the cache |
+
+Checking 9.7 million events of one merchant and 484,000 answers with 18 sources each took 30 s on one thread, and 12 s with
+partitions checked in parallel on three CPUs.
+
+Against a real cluster at 8,000/s with a 4 s window and every key verified, one node was killed and restarted, one and then
+two were paused, and all three were killed: 36,125 unknown outcomes were resolved and 801,548 answers checked, with no
+violation. The same cluster checked against a 5-minute window gave 3,647 violations, and the constant-value server 129,655.
+
+## Send delay
+
+| Setup | Authorizations/s | Send delay p99 / p99.9, ms | CPUs used |
+|---|---|---|---|
+| Not pinned, default heap | 500,000 | 1.3 / 4.1 | 5.8 |
+| Not pinned, 1 GiB heap touched at start and reused | 500,000 | 0.25 / 0.51 | 6.0 |
+| 3 CPUs, that heap | 600,000 | 5.0 / 9.1 | 3.1 |
+| 3 CPUs, 54 connections | 600,000 | 4.7 / 7.7 | 3.0 |
+| 3 CPUs, senders with a 100 us scheduler slice | 600,000 | 3.1 / 7.0 | 3.1 |
+| The same, and I/O threads at nice 7 | 600,000 | 5.3 / 19, with 276,000 refusals | 3.1 |
+| 3 CPUs, I/O threads in `SCHED_IDLE` | 600,000 | 303 / 355, with 2.3 million refusals | 3.1 |
+| 2 CPUs shared with other work | 2,000 | 0.68 / 5.1 | not measured |
+
+- **Heap.** With its default sizing ZGC grew to 5.9 GB, so senders kept touching new pages. `bin/velocity` now gives `load`
+  and `benchmark` a pre-touched heap with a soft limit of 1 GiB.
+- **Throughput is sufficient; the delay is not when CPUs are scarce.** Three CPUs sustain 600,000 authorizations/s, or
+  760,000 requests/s, of which the senders use 0.8 CPU. The client's I/O threads take all the rest: they write as soon as
+  one request is queued, and batch only once they are saturated. Senders then wait for a CPU. 1.3 million requests/s on five
+  CPUs has not been run.
+- **Wrong guess: scheduling priority would fix that.** Lower priorities starved the I/O threads, and a short slice gained
+  little. Neither was kept. Fewer, larger writes in the client are the remaining option.
+
+## JIT warm-up
+
+- The first ramp-up was quadratic over 2 s. On contended CPUs senders were 1.4 s behind by its end. It now lasts 5 s, starts at
+  15,000/s or less, rises with the fourth power, and drops arrivals that are over 20 ms late. It uses the real cluster,
+  because a mock would give the client's code another profile.
+- The first measured second had a maximum of 42 to 91 ms in five of six runs without refusals, against 10 to 20 ms in the next.
+  `-Xlog:deoptimization` showed the cause: "this gap is the longest so far" had been compiled as never taken. Running that
+  branch during the warm-up too did not help, since it is just as rare there. With a branch-free maximum, the first second's
+  maximum fell from 91 to 14 ms on the same workload.
