@@ -51,10 +51,10 @@ violation. The same cluster checked against a 5-minute window gave 3,647 violati
 
 ## JIT warm-up
 
-- The first ramp-up was quadratic over 2 s. On contended CPUs senders were 1.4 s behind by its end. It now lasts 5 s, starts at
+- The first ramp-up was quadratic over 2 s. On contended CPUs senders fell up to 1.4 s behind. It now lasts 5 s, starts at
   15,000/s or less, rises with the fourth power, and drops arrivals that are over 20 ms late. It uses the real cluster,
   because a mock would give the client's code another profile.
-- The first measured second had a maximum of 42 to 91 ms in five of six runs without refusals, against 10 to 20 ms in the next.
+- The first measured second had a maximum of 42 to 91 ms in five of six runs without refusals, against 12 to 20 ms in the next.
   `-Xlog:deoptimization` showed the cause: "this gap is the longest so far" had been compiled as never taken. Running that
   branch during the warm-up too did not help, since it is just as rare there. With a branch-free maximum, the first second's
   maximum fell from 91 to 14 ms on the same workload.
