@@ -37,6 +37,7 @@ import picocli.CommandLine.ScopeType;
             NodeCommand.class,
             LoadCommand.class,
             BenchmarkCommand.class,
+            FaultTestCommand.class,
             HelpCommand.class,
         })
 public final class VelocityCommand {

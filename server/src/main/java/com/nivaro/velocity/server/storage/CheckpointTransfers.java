@@ -71,7 +71,11 @@ public final class CheckpointTransfers {
                     .toByteArray());
             int answerLength = Math.clamp(readInt(input), 0, NodeHello.MAX_FRAME_BYTES);
             NodeHello.requireAcceptance(new ByteReader(input.readNBytes(answerLength)));
-            return target.store().receiveCheckpoint(input, output, minimumIndex) != null;
+            boolean isInstalled = target.store().receiveCheckpoint(input, output, minimumIndex) != null;
+            if (isInstalled) {
+                LOGGER.info("received a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
+            }
+            return isInstalled;
         } catch (IOException | MalformedDataException failure) {
             LOGGER.warn(
                     "cannot fetch partition {} from node {}: {}", target.partition(), sourceNodeId, failure.toString());

@@ -22,6 +22,7 @@ final class GapTracker {
     private final long endNanos;
     private final AtomicLongArray latestNanosByPartition;
     private final AtomicLongArray packedGapByPartition;
+    private final AtomicLongArray intervalGapNanosByPartition;
 
     record Gap(int partition, long startNanos, long lengthNanos) {}
 
@@ -29,6 +30,7 @@ final class GapTracker {
         this.startNanos = startNanos;
         this.endNanos = endNanos;
         latestNanosByPartition = new AtomicLongArray(partitionCount);
+        intervalGapNanosByPartition = new AtomicLongArray(partitionCount);
         packedGapByPartition = new AtomicLongArray(partitionCount);
     }
 
@@ -40,7 +42,18 @@ final class GapTracker {
             long lengthNanos = Math.min(nowNanos, endNanos) - gapStartNanos;
             long packedGap = (lengthNanos / LENGTH_UNIT_NANOS) << START_BITS | (gapStartNanos / START_UNIT_NANOS);
             packedGapByPartition.getAndAccumulate(partition, packedGap, Math::max);
+            intervalGapNanosByPartition.getAndAccumulate(partition, lengthNanos, Math::max);
         }
+    }
+
+    /** Returns the longest gap that ended since the previous call, or is still open at {@code nowNanos}. */
+    long finishInterval(long nowNanos) {
+        return IntStream.range(0, latestNanosByPartition.length())
+                .mapToLong(partition -> Math.max(
+                        intervalGapNanosByPartition.getAndSet(partition, 0),
+                        Math.min(nowNanos, endNanos) - latestNanosByPartition.get(partition)))
+                .max()
+                .orElseThrow();
     }
 
     /** Returns the longest gap once the run has ended, including those of partitions that never recovered. */

@@ -23,6 +23,8 @@ public final class LoadRun implements AutoCloseable {
     private final ProgressMonitor monitor;
     private final List<Thread> threads = new ArrayList<>();
     private final List<Future<?>> tasks = new ArrayList<>();
+    private long previousLateCount;
+    private long previousErrorCount;
 
     private LoadRun(Workload workload, LoadOptions options, ClientPool clients) {
         this.options = options;
@@ -91,6 +93,25 @@ public final class LoadRun implements AutoCloseable {
     /** Waits until the ramp-up and the warm-up are over. */
     public void awaitMeasurementStart() throws InterruptedException {
         context.clock().sleepUntil(context.workload().getMeasurementStartNanos());
+    }
+
+    /** Returns what clients observed since the previous call, and starts the next interval. */
+    public LoadInterval finishInterval() {
+        long lateCount = 0;
+        long errorCount = 0;
+        for (ZoneMetrics zone : dispatcher.metricsByZone()) {
+            errorCount += zone.getErrorCount();
+            for (Series series : Series.getRequests()) {
+                lateCount += zone.getRecorder(series).getMeasuredLateCount();
+            }
+        }
+        LoadInterval interval = new LoadInterval(
+                dispatcher.gaps().finishInterval(context.clock().getNanos()) / 1e6,
+                lateCount - previousLateCount,
+                errorCount - previousErrorCount);
+        previousLateCount = lateCount;
+        previousErrorCount = errorCount;
+        return interval;
     }
 
     /** Waits until the last request of the traffic has been answered or has failed. */

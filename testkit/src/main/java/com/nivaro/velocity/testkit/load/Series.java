@@ -26,6 +26,10 @@ enum Series {
         return EnumSet.range(CARD_TOKEN, MERCHANT_BOUNDED_STALE);
     }
 
+    static Set<Series> getRequests() {
+        return EnumSet.range(ORDINARY_AUTHORIZATION, REFUND);
+    }
+
     boolean isAuthorization() {
         return this == ORDINARY_AUTHORIZATION || this == BURST_AUTHORIZATION;
     }

@@ -1,0 +1,140 @@
+package com.nivaro.velocity.testkit.faults;
+
+import com.nivaro.velocity.client.ClusterStatus;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.testkit.os.Directories;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/** The suite's operator client, which no cut affects. Not thread-safe. */
+final class ClusterProbe implements AutoCloseable {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration STATUS_INTERVAL = Duration.ofMillis(80);
+    private static final Duration BASE_RECOVERY_TIMEOUT = Duration.ofMinutes(2);
+
+    /** Extends the recovery timeout, because a node may have to copy all of its data. */
+    private static final long CLUSTER_BYTES_PER_RECOVERY_SECOND = 100L << 20;
+
+    /** After repeated faults, an owner waits up to 192 s before it returns a partition. */
+    private static final Duration EVEN_OWNERSHIP_TIMEOUT = Duration.ofMinutes(5);
+
+    private static final Duration OWNERSHIP_TIMEOUT = Duration.ofSeconds(8);
+    private static final long MAX_STALENESS_MILLIS = 1000;
+    private static final Set<String> VERIFIED_ROLES = Set.of("owner", "follower");
+
+    private final NodeSupervisor supervisor;
+    private final VelocityClient client;
+    private ClusterStatus lastStatus;
+    private long peakDiskBytes;
+
+    ClusterProbe(NodeSupervisor supervisor) {
+        this.supervisor = supervisor;
+        client = VelocityClient.builder()
+                .servers(supervisor.getCluster().getServers())
+                .timeout(REQUEST_TIMEOUT)
+                .connect();
+        lastStatus = client.getStatus();
+    }
+
+    /** Waits until every replica is verified and current. Throws {@link IllegalStateException} on a timeout. */
+    void waitUntilRecovered() {
+        Duration timeout = BASE_RECOVERY_TIMEOUT.plusSeconds(measureDisk() / CLUSTER_BYTES_PER_RECOVERY_SECOND);
+        if (!waitForStatus(timeout, status -> findProblems(status).isEmpty())) {
+            throw new IllegalStateException("the cluster has not recovered after %d s: %s"
+                    .formatted(timeout.toSeconds(), String.join("; ", findProblems(lastStatus))));
+        }
+        measureDisk();
+    }
+
+    /** Waits until every partition is with its preferred owner. Throws {@link IllegalStateException} on a timeout. */
+    void waitUntilOwnershipIsEven() {
+        Predicate<ClusterStatus.Partition> isEven =
+                partition -> partition.ownerNodeId() == getPreferredOwnerId(partition.partition());
+        if (!waitForStatus(EVEN_OWNERSHIP_TIMEOUT, status -> status.partitions().stream().allMatch(isEven))) {
+            throw new IllegalStateException("after %d s these partitions are not with their preferred owners: %s"
+                    .formatted(
+                            EVEN_OWNERSHIP_TIMEOUT.toSeconds(),
+                            lastStatus.partitions().stream().filter(isEven.negate()).toList()));
+        }
+    }
+
+    /** Gives ownership a short time to return to {@code nodeId}. */
+    void waitForOwnership(int nodeId) {
+        waitForStatus(OWNERSHIP_TIMEOUT, _ -> !getOwnedPartitions(nodeId).isEmpty());
+    }
+
+    /** Returns the partitions that {@code nodeId} owned when the last wait ended. */
+    List<Integer> getOwnedPartitions(int nodeId) {
+        return lastStatus.partitions().stream()
+                .filter(partition -> partition.ownerNodeId() == nodeId)
+                .map(ClusterStatus.Partition::partition)
+                .toList();
+    }
+
+    /** Asks every replica for a checkpoint. The future never fails: a checkpoint continues after its request's timeout. */
+    CompletableFuture<Boolean> requestCheckpoint() {
+        return client.checkpointAsync().handle((_, failure) -> failure == null);
+    }
+
+    /** Waits for a checkpoint of every replica, or for the timeout of the request. */
+    void writeCheckpoint() {
+        requestCheckpoint().join();
+    }
+
+    List<Integer> getPreferredPartitions(int nodeId) {
+        return IntStream.range(0, client.getLayout().getPartitionCount())
+                .filter(partition -> getPreferredOwnerId(partition) == nodeId)
+                .boxed()
+                .toList();
+    }
+
+    /** Returns the largest size of the data directories that was seen before or after a recovery. */
+    long getPeakDiskBytes() {
+        return peakDiskBytes;
+    }
+
+    @Override
+    public void close() {
+        client.close();
+    }
+
+    private boolean waitForStatus(Duration timeout, Predicate<ClusterStatus> condition) {
+        return supervisor.superviseUntil(timeout, () -> {
+            supervisor.superviseFor(STATUS_INTERVAL);
+            lastStatus = client.getStatus();
+            return condition.test(lastStatus);
+        });
+    }
+
+    private static List<String> findProblems(ClusterStatus status) {
+        List<String> problems = new ArrayList<>(status.problems());
+        for (ClusterStatus.Partition partition : status.partitions()) {
+            for (ClusterStatus.Replica replica : partition.replicas()) {
+                if (!VERIFIED_ROLES.contains(replica.role())
+                        || replica.stalenessMillis() < 0
+                        || replica.stalenessMillis() > MAX_STALENESS_MILLIS) {
+                    problems.add("partition %d has %s".formatted(partition.partition(), replica));
+                }
+            }
+        }
+        return problems;
+    }
+
+    private int getPreferredOwnerId(int partition) {
+        return client.getLayout().getPreferredOwner(partition).id();
+    }
+
+    private long measureDisk() {
+        long diskBytes = supervisor.getCluster().getNodes().stream()
+                .mapToLong(node -> Directories.getTreeBytes(Path.of(node.dataDirectory())))
+                .sum();
+        peakDiskBytes = Math.max(peakDiskBytes, diskBytes);
+        return diskBytes;
+    }
+}

@@ -1,0 +1,114 @@
+package com.nivaro.velocity.testkit.faults;
+
+import com.nivaro.velocity.testkit.os.Directories;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+
+/** Replaces one node's data directory, or damages its checkpoints. */
+final class DiskFaults {
+    private static final Pattern FILE_READ_AT_START = Pattern.compile(
+            "partition-\\d+/(manifest|store-\\d+/((window|filter|hashes)-[\\d-]+|records/(CURRENT|MANIFEST-\\d+)))");
+    private static final long BLOCK_BITS = 4096 * Byte.SIZE;
+    private static final int MAX_DAMAGED_BLOCK_COUNT = 20_000;
+    private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(5);
+
+    private DiskFaults() {}
+
+    static Injection wipeDisk(FaultTarget target) {
+        target.probe().writeCheckpoint();
+        target.supervisor().killNode(target.getNodeId());
+        target.getCluster().wipeData(target.getNodeId());
+        String marker = target.deleteMarkerAtRandom();
+        target.supervisor().startNode(target.getNodeId());
+        return Injection.createHit("data directory deleted" + marker);
+    }
+
+    static Injection restoreOldDisk(FaultTarget target, boolean deletesMarker) throws IOException {
+        Path snapshotDirectory = target.getDataDirectory().resolveSibling("snapshot");
+        target.getCluster().pauseNode(target.getNodeId());
+        try {
+            DataFiles.createSnapshot(target.getDataDirectory(), snapshotDirectory);
+        } finally {
+            target.getCluster().resumeNode(target.getNodeId());
+        }
+        // The node must vote and acknowledge writes that the snapshot lacks.
+        target.probe().waitUntilRecovered();
+        String age = target.holdFault();
+        boolean isCheckpointed = target.random().nextBoolean();
+        if (isCheckpointed) {
+            target.probe().writeCheckpoint();
+        }
+        target.supervisor().killNode(target.getNodeId());
+        Directories.deleteTree(target.getDataDirectory());
+        Files.move(snapshotDirectory, target.getDataDirectory());
+        if (deletesMarker) {
+            target.getCluster().deleteMarker(target.getNodeId());
+        }
+        target.supervisor().startNode(target.getNodeId());
+        return Injection.createHit(
+                "snapshot restored after serving " + age + (isCheckpointed ? " and a checkpoint" : ""));
+    }
+
+    static Injection flipStateBits(FaultTarget target) throws IOException {
+        target.probe().writeCheckpoint();
+        target.supervisor().killNode(target.getNodeId());
+        boolean damagesRecords = target.random().nextBoolean();
+        // Only an owner looks records up.
+        int partition = target.chooseElement(target.probe().getPreferredPartitions(target.getNodeId()));
+        Pattern recordFile = Pattern.compile("partition-%d/store-\\d+/records/\\d+\\.sst".formatted(partition));
+        List<Path> files =
+                DataFiles.findStateFiles(target.getDataDirectory(), damagesRecords ? recordFile : FILE_READ_AT_START);
+        if (files.isEmpty()) {
+            target.supervisor().startNode(target.getNodeId());
+            return Injection.createMiss("the node has no checkpoint yet");
+        }
+        Path file = target.chooseElement(files);
+        String name = target.getDataDirectory().relativize(file).toString();
+        try (FileChannel channel = DataFiles.openForEditing(file)) {
+            if (damagesRecords) {
+                return Injection.createHit(name + ", " + damageRecordFile(target, file, channel));
+            }
+            DataFiles.flipBit(channel, target.random().nextLong(channel.size() * Byte.SIZE));
+        }
+        target.supervisor().startNode(target.getNodeId());
+        return Injection.createHit(name + ", 1 bit");
+    }
+
+    /**
+     * A node finds damage in a data block only when it reads that block. Damage that it has not found is undone, because
+     * with the next fault two disks would be damaged at once.
+     */
+    private static String damageRecordFile(FaultTarget target, Path file, FileChannel channel) throws IOException {
+        NodeSupervisor supervisor = target.supervisor();
+        // The last tenth holds the index and the filter, which are read at start.
+        long blockCount = Math.clamp(channel.size() * Byte.SIZE * 9 / 10 / BLOCK_BITS, 1, MAX_DAMAGED_BLOCK_COUNT);
+        long blockBits = Math.min(BLOCK_BITS, channel.size() * Byte.SIZE);
+        long[] bitIndexes = LongStream.range(0, blockCount)
+                .map(block -> block * BLOCK_BITS + target.random().nextLong(blockBits))
+                .toArray();
+        flipBits(channel, bitIndexes);
+        supervisor.setDamagedNode(target.getNodeId());
+        supervisor.startNode(target.getNodeId());
+        target.probe().waitUntilRecovered();
+        if (Files.exists(file)) {
+            target.probe().waitForOwnership(target.getNodeId());
+        }
+        boolean isFound = supervisor.superviseUntil(DETECTION_TIMEOUT, () -> !Files.exists(file));
+        if (!isFound) {
+            flipBits(channel, bitIndexes);
+        }
+        return "%d bits, %s".formatted(bitIndexes.length, isFound ? "file replaced" : "never read and undone");
+    }
+
+    private static void flipBits(FileChannel channel, long[] bitIndexes) throws IOException {
+        for (long bitIndex : bitIndexes) {
+            DataFiles.flipBit(channel, bitIndex);
+        }
+    }
+}

@@ -1,0 +1,72 @@
+package com.nivaro.velocity.testkit.faults;
+
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Locale;
+
+/** The faults of the suite. {@code docs/testing.md} describes each. */
+public enum FaultKind {
+    KILL,
+    RESTART,
+    PAUSE,
+    REBOOT,
+    KILL_ALL,
+    KILL_DURING_CHECKPOINT,
+    KILL_DURING_TRANSFER,
+    CLOCK_OFFSET,
+    WIPED_DISK,
+    OLD_DISK,
+    OLD_DISK_REBOOT,
+    WAL_BIT_FLIP,
+    STATE_BIT_FLIP,
+    TORN_TAIL,
+    ZONE_CUT,
+    ZONE_CUT_NODES_ONLY,
+    ONE_WAY_CUT,
+    LINK_CUT,
+    FOLLOWER_LAG;
+
+    public static FaultKind parseName(String name) {
+        return Arrays.stream(values())
+                .filter(kind -> kind.getName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("fault '%s' is not one of %s"
+                        .formatted(
+                                name,
+                                Arrays.stream(values()).map(FaultKind::getName).toList())));
+    }
+
+    public String getName() {
+        return name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+
+    public boolean needsLab() {
+        return EnumSet.range(ZONE_CUT, FOLLOWER_LAG).contains(this);
+    }
+
+    /** Injects the fault and ends it. The cluster may not have recovered yet. */
+    Injection injectFault(FaultTarget target) throws IOException {
+        return switch (this) {
+            case KILL -> ProcessFaults.killNode(target);
+            case RESTART -> ProcessFaults.restartNode(target);
+            case PAUSE -> ProcessFaults.pauseNode(target);
+            case REBOOT -> ProcessFaults.rebootNode(target);
+            case KILL_ALL -> ProcessFaults.killAllNodes(target);
+            case KILL_DURING_CHECKPOINT -> CheckpointFaults.killDuringCheckpoint(target);
+            case KILL_DURING_TRANSFER -> CheckpointFaults.killDuringTransfer(target);
+            case CLOCK_OFFSET -> ProcessFaults.offsetClock(target);
+            case WIPED_DISK -> DiskFaults.wipeDisk(target);
+            case OLD_DISK -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ false);
+            case OLD_DISK_REBOOT -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ true);
+            case WAL_BIT_FLIP -> WalFaults.flipBit(target);
+            case STATE_BIT_FLIP -> DiskFaults.flipStateBits(target);
+            case TORN_TAIL -> WalFaults.tearTail(target);
+            case ZONE_CUT -> NetworkFaults.cutZoneWithClients(target);
+            case ZONE_CUT_NODES_ONLY -> NetworkFaults.cutZoneWithoutClients(target);
+            case ONE_WAY_CUT -> NetworkFaults.cutOneWay(target);
+            case LINK_CUT -> NetworkFaults.cutLink(target);
+            case FOLLOWER_LAG -> NetworkFaults.delayReplication(target);
+        };
+    }
+}

@@ -1,0 +1,89 @@
+package com.nivaro.velocity.testkit.faults;
+
+import com.nivaro.velocity.testkit.load.LoadInterval;
+import com.nivaro.velocity.testkit.load.LoadReport;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The result of the fault suite.
+ *
+ * @param passed whether there was neither a failure nor a violation
+ * @param failure the unexpected exit or the missing recovery that ended the faults early
+ * @param countByFault the faults that ran, without the missed ones
+ * @param transferCount checkpoints that a replica received from a peer and installed
+ * @param damageHaltCount how often a node halted on injected damage and was restarted
+ * @param load null if the failure came before the final audit
+ */
+public record FaultReport(
+        boolean passed,
+        long seed,
+        @Nullable String failure,
+        Map<String, Long> countByFault,
+        long transferCount,
+        int damageHaltCount,
+        long peakDiskBytes,
+        List<Fault> faults,
+        @Nullable LoadReport load) {
+    static final String TABLE_HEADER =
+            "   time  fault                   node  owned  recovery s    gap ms       late     errors  details";
+
+    private static final JsonMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .build();
+
+    /**
+     * One fault.
+     *
+     * @param startSecond since the start of the measurement
+     * @param ownedPartitionCount of the node, before the fault
+     * @param recoverySeconds from the end of the fault until every replica was verified and current
+     * @param effect on the traffic, from the start of the fault until shortly after the recovery
+     */
+    public record Fault(
+            double startSecond,
+            String name,
+            int nodeId,
+            int ownedPartitionCount,
+            String description,
+            boolean missed,
+            double recoverySeconds,
+            LoadInterval effect) {
+        String formatRow() {
+            return String.format(
+                    Locale.ROOT,
+                    "%7.1f  %-22s  %4d  %5d  %10.1f  %,8.0f  %,9d  %,9d  %s",
+                    startSecond,
+                    name,
+                    nodeId,
+                    ownedPartitionCount,
+                    recoverySeconds,
+                    effect.longestGapMs(),
+                    effect.lateCount(),
+                    effect.errorCount(),
+                    description);
+        }
+    }
+
+    public String toJson() {
+        return MAPPER.writeValueAsString(this);
+    }
+
+    /** Returns the load report, the totals and the verdict. The rows of the faults were printed as progress. */
+    public String formatSummary() {
+        StringBuilder text = new StringBuilder(load == null ? "" : load.toTable());
+        text.append("\nFaults that ran\n");
+        countByFault.forEach((name, count) -> text.append("  %-22s %4d\n".formatted(name, count)));
+        text.append("%d checkpoint transfers, %d halts on damage, at most %d MiB on disk\n"
+                .formatted(transferCount, damageHaltCount, peakDiskBytes >> 20));
+        if (failure != null) {
+            text.append("Failure: ").append(failure).append('\n');
+        }
+        return text.append("fault-test %s with seed %d\n".formatted(passed ? "passed" : "FAILED", seed))
+                .toString();
+    }
+}

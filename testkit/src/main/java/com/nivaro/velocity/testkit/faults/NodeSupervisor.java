@@ -1,0 +1,160 @@
+package com.nivaro.velocity.testkit.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.cluster.LocalNode;
+import com.nivaro.velocity.testkit.os.DetachedProcess;
+import com.nivaro.velocity.testkit.os.Polling;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Stops and starts nodes, and watches them while it waits. It restarts a node that halts on injected damage, and throws
+ * {@link IllegalStateException} for any other exit. Not thread-safe.
+ */
+final class NodeSupervisor {
+    private static final String HALT_MESSAGE = "halting the node";
+    private static final String DAMAGE_MESSAGE = "DamagedStoreException";
+    private static final String STOP_MESSAGE = "has stopped";
+    private static final String TRANSFER_MESSAGE = "received a checkpoint";
+
+    private final LocalCluster cluster;
+
+    /** The nodes that are expected to run. */
+    private final Map<Integer, LocalNode> runningNodes = new TreeMap<>();
+
+    private final Map<Integer, Long> logOffsetsByNodeId = new HashMap<>();
+    private int damagedNodeId = NodeAddress.NO_NODE;
+    private int damageHaltCount;
+
+    NodeSupervisor(LocalCluster cluster) {
+        this.cluster = cluster;
+        cluster.getNodes().forEach(node -> runningNodes.put(node.id(), node));
+    }
+
+    LocalCluster getCluster() {
+        return cluster;
+    }
+
+    /** Permits one halt on damage, of {@code nodeId} only. */
+    void setDamagedNode(int nodeId) {
+        damagedNodeId = nodeId;
+    }
+
+    int getDamageHaltCount() {
+        return damageHaltCount;
+    }
+
+    /** Returns how many checkpoints the nodes have received and installed. */
+    long getTransferCount() {
+        return cluster.getNodes().stream()
+                .flatMap(node -> readLog(node, 0).lines())
+                .filter(line -> line.contains(TRANSFER_MESSAGE))
+                .count();
+    }
+
+    void startNode(int nodeId) {
+        if (!runningNodes.containsKey(nodeId)) {
+            logOffsetsByNodeId.put(
+                    nodeId, cluster.getNode(nodeId).getLogFile().toFile().length());
+            cluster.startNode(nodeId);
+            runningNodes.put(nodeId, cluster.getNode(nodeId));
+        }
+    }
+
+    void startAllNodes() {
+        cluster.getNodes().forEach(node -> startNode(node.id()));
+    }
+
+    void killNode(int nodeId) {
+        checkNodes();
+        cluster.killNode(nodeId);
+        recordExit(cluster.getNode(nodeId));
+    }
+
+    void killAllNodes() {
+        checkNodes();
+        cluster.killAllNodes();
+        cluster.getNodes().forEach(this::recordExit);
+    }
+
+    void stopNode(int nodeId) {
+        checkNodes();
+        cluster.stopNode(nodeId);
+        LocalNode node = cluster.getNode(nodeId);
+        if (!recordExit(node) && !readProcessLog(node).contains(STOP_MESSAGE)) {
+            throw createFailure(node, "did not stop cleanly on SIGTERM");
+        }
+    }
+
+    void superviseFor(Duration duration) {
+        superviseUntil(duration, () -> false);
+    }
+
+    /** Returns whether {@code condition} became true within {@code timeout}. */
+    boolean superviseUntil(Duration timeout, BooleanSupplier condition) {
+        return Polling.waitUntil(timeout, () -> {
+            checkNodes();
+            return condition.getAsBoolean();
+        });
+    }
+
+    private void checkNodes() {
+        for (LocalNode node : List.copyOf(runningNodes.values())) {
+            if (!node.getProcess().isRunning()) {
+                if (!recordExit(node)) {
+                    throw createFailure(node, "exited");
+                }
+                startNode(node.id());
+            }
+        }
+    }
+
+    /** Returns whether the node halted on injected damage. Throws if it halted for another reason. */
+    private boolean recordExit(LocalNode node) {
+        runningNodes.remove(node.id());
+        String log = readProcessLog(node);
+        int haltIndex = log.indexOf(HALT_MESSAGE);
+        if (haltIndex < 0) {
+            return false;
+        }
+        if (node.id() != damagedNodeId || log.indexOf(DAMAGE_MESSAGE, haltIndex) < 0) {
+            throw createFailure(node, "halted");
+        }
+        damagedNodeId = NodeAddress.NO_NODE;
+        damageHaltCount++;
+        return true;
+    }
+
+    private IllegalStateException createFailure(LocalNode node, String failure) {
+        return new IllegalStateException("node %d %s. The end of its log:%n%s"
+                .formatted(node.id(), failure, DetachedProcess.readLogTail(node.getLogFile(), getLogOffset(node))));
+    }
+
+    private long getLogOffset(LocalNode node) {
+        return logOffsetsByNodeId.getOrDefault(node.id(), 0L);
+    }
+
+    private String readProcessLog(LocalNode node) {
+        return readLog(node, getLogOffset(node));
+    }
+
+    private static String readLog(LocalNode node, long startOffset) {
+        try (InputStream input = Files.newInputStream(node.getLogFile())) {
+            input.skipNBytes(startOffset);
+            return new String(input.readAllBytes(), UTF_8);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+}
