@@ -16,8 +16,12 @@ import tools.jackson.databind.json.JsonMapper;
 record CommandResult(int exitStatus, String output, String errorOutput) {
     /** Runs {@code arguments}, which are separated by spaces, followed by {@code --directory directory}. */
     static CommandResult runCommand(String arguments, Path directory) {
+        return runCommand(arguments, "--directory", directory);
+    }
+
+    static CommandResult runCommand(String arguments, String directoryOption, Path directory) {
         String[] allArguments = Stream.concat(
-                        Stream.of(arguments.split(" ")), Stream.of("--directory", directory.toString()))
+                        Stream.of(arguments.split(" ")), Stream.of(directoryOption, directory.toString()))
                 .toArray(String[]::new);
         PrintStream originalOutput = System.out;
         ByteArrayOutputStream output = new ByteArrayOutputStream();
@@ -34,7 +38,7 @@ record CommandResult(int exitStatus, String output, String errorOutput) {
     }
 
     String getOutput() {
-        assertThat(exitStatus).as(errorOutput).isZero();
+        assertThat(exitStatus).as(errorOutput + output).isZero();
         return output;
     }
 

@@ -56,11 +56,14 @@ final class ClusterProbe implements AutoCloseable {
     void waitUntilOwnershipIsEven() {
         Predicate<ClusterStatus.Partition> isEven =
                 partition -> partition.ownerNodeId() == getPreferredOwnerId(partition.partition());
-        if (!waitForStatus(EVEN_OWNERSHIP_TIMEOUT, status -> status.partitions().stream().allMatch(isEven))) {
+        if (!waitForStatus(
+                EVEN_OWNERSHIP_TIMEOUT, status -> status.partitions().stream().allMatch(isEven))) {
             throw new IllegalStateException("after %d s these partitions are not with their preferred owners: %s"
                     .formatted(
                             EVEN_OWNERSHIP_TIMEOUT.toSeconds(),
-                            lastStatus.partitions().stream().filter(isEven.negate()).toList()));
+                            lastStatus.partitions().stream()
+                                    .filter(isEven.negate())
+                                    .toList()));
         }
     }
 

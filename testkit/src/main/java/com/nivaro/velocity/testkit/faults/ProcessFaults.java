@@ -54,8 +54,10 @@ final class ProcessFaults {
             restartWithClockOffset(target, isFast ? CLOCK_OFFSET : CLOCK_OFFSET.negated());
             target.probe().waitUntilRecovered();
             target.probe().waitForOwnership(target.getNodeId());
-            int ownedCount = target.probe().getOwnedPartitions(target.getNodeId()).size();
-            return Injection.createHit("a day %s, owning %d partitions %s".formatted(isFast ? "fast" : "slow", ownedCount, target.holdFault()));
+            int ownedCount =
+                    target.probe().getOwnedPartitions(target.getNodeId()).size();
+            return Injection.createHit("a day %s, owning %d partitions %s"
+                    .formatted(isFast ? "fast" : "slow", ownedCount, target.holdFault()));
         } finally {
             restartWithClockOffset(target, Duration.ZERO);
         }

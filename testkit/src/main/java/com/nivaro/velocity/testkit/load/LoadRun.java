@@ -23,6 +23,7 @@ public final class LoadRun implements AutoCloseable {
     private final ProgressMonitor monitor;
     private final List<Thread> threads = new ArrayList<>();
     private final List<Future<?>> tasks = new ArrayList<>();
+    private final List<Thread> senderThreads = new ArrayList<>();
     private long previousLateCount;
     private long previousErrorCount;
 
@@ -74,6 +75,7 @@ public final class LoadRun implements AutoCloseable {
             ThreadFactory zoneThreadFactory = dispatcher.clients().getThreadFactory(index % zoneCount);
             startThread(zoneThreadFactory, "load-sender-" + index, new FutureTask<>(sender, true));
         }
+        senderThreads.addAll(threads);
         List<Future<?>> senders = List.copyOf(tasks);
         startThread(Thread::new, "load-progress", new FutureTask<>(() -> {
             monitor.monitorTraffic(() -> senders.stream().allMatch(Future::isDone));
@@ -112,6 +114,11 @@ public final class LoadRun implements AutoCloseable {
         previousLateCount = lateCount;
         previousErrorCount = errorCount;
         return interval;
+    }
+
+    /** Ends the traffic early. The report then verifies it as usual, but its rates and gaps are meaningless. */
+    public void stopTraffic() {
+        senderThreads.forEach(Thread::interrupt);
     }
 
     /** Waits until the last request of the traffic has been answered or has failed. */

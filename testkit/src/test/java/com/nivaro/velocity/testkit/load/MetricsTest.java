@@ -81,4 +81,15 @@ class MetricsTest {
         gaps.recordAcknowledgement(1, 16 * SECOND);
         assertThat(gaps.findLongestGap()).isEqualTo(new GapTracker.Gap(1, 16 * SECOND, 4 * SECOND));
     }
+
+    @Test
+    void reportsEachGapInTheIntervalsThatItOverlaps() {
+        GapTracker gaps = new GapTracker(1, 0, 20 * SECOND);
+        gaps.recordAcknowledgement(0, 5 * SECOND);
+        assertThat(gaps.finishInterval(6 * SECOND)).isEqualTo(5 * SECOND);
+        assertThat(gaps.finishInterval(7 * SECOND)).isEqualTo(2 * SECOND);
+        gaps.recordAcknowledgement(0, 8 * SECOND);
+        assertThat(gaps.finishInterval(8 * SECOND)).isEqualTo(3 * SECOND);
+        assertThat(gaps.finishInterval(8 * SECOND)).isZero();
+    }
 }
