@@ -60,8 +60,9 @@ final class FaultTestCommand implements Callable<Integer> {
         Path parentDirectory = Objects.requireNonNullElse(
                 dataDirectory, Installation.findInstallation().homeDirectory().resolve("clusters"));
         try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory)) {
-            LocalCluster cluster = temporaryCluster.startCluster(shape.getSettings()
-                    .withZoneRoundTrip(usesLoopback ? null : ClusterCommand.DEFAULT_ZONE_ROUND_TRIP));
+            LocalCluster cluster = temporaryCluster.startCluster(
+                    shape.getSettings().withZoneRoundTrip(usesLoopback ? null : ClusterCommand.DEFAULT_ZONE_ROUND_TRIP),
+                    FaultSuite.createNodeSettings(workload));
             cluster.getRemainingCpus().pinCurrentProcess();
             progress.printf(
                     "Seed %d, %s authorizations/s for %d s; %s%n",

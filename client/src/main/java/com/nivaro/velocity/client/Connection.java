@@ -24,6 +24,7 @@ import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -40,6 +41,7 @@ final class Connection {
     private static final int WELCOME_TIMEOUT_CHECKS = 60;
 
     private static final int CONNECT_TIMEOUT_MILLIS = 500;
+    private static final int UNREACHABLE_FAILURE_COUNT = 3;
     private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
     private static final long PING_REQUEST_ID = RequestTable.MIN_REQUEST_ID - 1;
     private static final ByteWriter EMPTY_BODY = new ByteWriter(0);
@@ -86,9 +88,9 @@ final class Connection {
         return ready && channel != null && channel.isWritable();
     }
 
-    /** Returns whether the latest socket has failed and no new one has been welcomed. */
+    /** Returns whether several sockets in a row have failed. A single failure also happens to a node that is up. */
     boolean hasFailed() {
-        return failureCount > 0;
+        return failureCount >= UNREACHABLE_FAILURE_COUNT;
     }
 
     String describeState() {
@@ -115,7 +117,7 @@ final class Connection {
         channel = newChannel;
         connectFuture.addListener(result -> {
             if (!result.isSuccess()) {
-                replaceSocket(newChannel, String.valueOf(result.cause().getMessage()));
+                replaceSocket(newChannel, describeFailure(result.cause()));
             } else if (newChannel.equals(channel)) {
                 ClientTls tls = pool.getTls();
                 if (tls != null && !startTls(newChannel, tls)) {
@@ -214,6 +216,11 @@ final class Connection {
         }
     }
 
+    /** Some exceptions, such as that of a closed channel, have no message. */
+    private static String describeFailure(Throwable cause) {
+        return Objects.requireNonNullElse(cause.getMessage(), cause.getClass().getSimpleName());
+    }
+
     private void receiveFrame(ByteReader frame) {
         FrameType type = FrameType.read(frame);
         if (ready && type == FrameType.RESPONSE) {
@@ -273,7 +280,7 @@ final class Connection {
             if (!(cause instanceof IOException) && failureCount == 0) {
                 LOGGER.warn("closing the connection to shard {} of {}", shardIndex, address, cause);
             }
-            replaceSocket(context.channel(), String.valueOf(cause.getMessage()));
+            replaceSocket(context.channel(), describeFailure(cause));
         }
     }
 }

@@ -26,7 +26,7 @@ final class Request<T> extends CompletableFuture<T> {
         WRITE,
         /** Goes to any replica, or to {@code pinnedNodeId}. */
         READ,
-        /** Goes to {@code pinnedNodeId} once, and fails if that node is unreachable. */
+        /** Goes to {@code pinnedNodeId}, and fails if that node is unreachable. */
         OPERATOR,
         /** Is never sent; completes when the first node has described the cluster. */
         DISCOVERY

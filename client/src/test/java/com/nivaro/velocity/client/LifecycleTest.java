@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -129,6 +130,19 @@ class LifecycleTest extends FakeClusterFixture {
                 .hasSize(3)
                 .contains("node 1, partitions [0, 1]: slow disk", "partitions [2, 3, 4, 5] have no reachable owner");
         assertThat(status.problems().get(1)).startsWith("node 3 is unreachable");
+    }
+
+    @Test
+    void reportsANodeAsReachableAfterOneLostConnection() {
+        AtomicBoolean isFirstRequest = new AtomicBoolean(true);
+        cluster.handler = request -> {
+            if (request.nodeId() == 1 && isFirstRequest.getAndSet(false)) {
+                cluster.getNode(1).closeSockets();
+            } else {
+                request.answer(new ShardStatus(List.of(), Map.of())::write);
+            }
+        };
+        assertThat(client.getStatus().nodes()).allMatch(ClusterStatus.Node::reachable);
     }
 
     @Test

@@ -7,7 +7,8 @@ import org.jspecify.annotations.Nullable;
  * again. The owner stops proposing, answers what it has proposed, and tells the target to campaign.
  */
 final class Handover {
-    private static final int MAX_BACKOFF_SHIFT = 6;
+    /** Small, because uneven ownership costs more than a handover, and any short lag restarts the delay. */
+    private static final int MAX_BACKOFF_SHIFT = 3;
 
     private final ReplicaContext context;
     private final long timeoutNanos;

@@ -89,4 +89,19 @@ class OwnershipTest {
         assertThat(returnMillis.get(0)).isBetween(2_900, 3_100);
         assertThat(returnMillis.get(1)).isBetween(5_900, 6_100);
     }
+
+    @Test
+    void returnsOwnershipWithin25SecondsHoweverOftenThePreferredOwnerHasFailed() {
+        TestGroup group = TestGroup.startGroup();
+        for (int failureCount = 1; failureCount <= 6; failureCount++) {
+            group.isolateNode(1);
+            group.runForMillis(500);
+            group.healLinks();
+            group.runForMillis(25_000);
+            assertThat(group.waitForOwner().id)
+                    .as("failureCount=%d", failureCount)
+                    .isEqualTo(1);
+            group.runForMillis(100);
+        }
+    }
 }

@@ -51,6 +51,11 @@ public final class LocalCluster {
 
     /** Creates the cluster if there is none, starts the nodes that are not running, and waits until all serve. */
     public void startCluster(ClusterSettings settings) {
+        startCluster(settings, Map.of());
+    }
+
+    /** As {@link #startCluster(ClusterSettings)}, and adds {@code nodeSettings} to every node's configuration file. */
+    public void startCluster(ClusterSettings settings, Map<String, String> nodeSettings) {
         try {
             Files.createDirectories(files.directory());
         } catch (IOException exception) {
@@ -58,7 +63,10 @@ public final class LocalCluster {
         }
         files.runLocked(() -> {
             prepareCluster(settings);
-            getNodes().forEach(node -> launchUnlessRunning(node.id()));
+            for (LocalNode node : getNodes()) {
+                files.editNodeConfig(node, config -> nodeSettings.forEach(config::put));
+                launchUnlessRunning(node.id());
+            }
         });
         waitUntilServing();
     }

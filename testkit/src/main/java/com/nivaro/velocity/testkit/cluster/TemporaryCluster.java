@@ -4,6 +4,7 @@ import com.nivaro.velocity.testkit.lab.LabUnavailableException;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
 import java.math.BigDecimal;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.UUID;
 
 /** A local cluster that is deleted on close, or when the JVM shuts down. */
@@ -20,11 +21,16 @@ public final class TemporaryCluster implements AutoCloseable {
 
     /** Starts the cluster: on loopback if {@code settings} asks for a zone lab and none can be started. */
     public LocalCluster startCluster(ClusterSettings settings) {
+        return startCluster(settings, Map.of());
+    }
+
+    /** As {@link #startCluster(ClusterSettings)}, and adds {@code nodeSettings} to every node's configuration file. */
+    public LocalCluster startCluster(ClusterSettings settings, Map<String, String> nodeSettings) {
         try {
-            cluster.startCluster(settings);
+            cluster.startCluster(settings, nodeSettings);
         } catch (LabUnavailableException exception) {
             loopbackReason = " (%s)".formatted(exception.getMessage());
-            cluster.startCluster(settings.withZoneRoundTrip(null));
+            cluster.startCluster(settings.withZoneRoundTrip(null), nodeSettings);
         }
         return cluster;
     }

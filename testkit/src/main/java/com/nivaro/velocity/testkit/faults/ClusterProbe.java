@@ -21,9 +21,7 @@ final class ClusterProbe implements AutoCloseable {
     /** Extends the recovery timeout, because a node may have to copy all of its data. */
     private static final long CLUSTER_BYTES_PER_RECOVERY_SECOND = 100L << 20;
 
-    /** After repeated faults, an owner waits up to 192 s before it returns a partition. */
-    private static final Duration EVEN_OWNERSHIP_TIMEOUT = Duration.ofMinutes(5);
-
+    private static final Duration EVEN_OWNERSHIP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration OWNERSHIP_TIMEOUT = Duration.ofSeconds(8);
     private static final long MAX_STALENESS_MILLIS = 1000;
     private static final Set<String> VERIFIED_ROLES = Set.of("owner", "follower");

@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class FaultSuite {
     /** Lets delayed requests complete, so that they count for the fault that delayed them. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(1);
+
+    /** About a minute of log, at one authorization per second. */
+    private static final long WAL_BYTES_PER_RATE = 10_000;
+
+    private static final long MIN_WAL_BYTES = 128L << 20;
 
     private final NodeSupervisor supervisor;
     private final ClusterProbe probe;
@@ -44,6 +50,12 @@ public final class FaultSuite {
         this.workload = workload;
         this.kinds = kinds;
         this.progress = progress;
+    }
+
+    /** Returns the nodes' settings. A short log bounds disk use, and makes lagging nodes copy checkpoints. */
+    public static Map<String, String> createNodeSettings(Workload workload) {
+        long walBytes = Math.max(MIN_WAL_BYTES, Math.round(workload.rate()) * WAL_BYTES_PER_RATE);
+        return Map.of("wal_size_limit", (walBytes >> 20) + "MiB");
     }
 
     /**
@@ -71,7 +83,7 @@ public final class FaultSuite {
             }
         }
         return requestedKinds.isEmpty()
-                ? List.of(FaultKind.values()).stream()
+                ? Stream.of(FaultKind.values())
                         .filter(kind -> hasLab || !kind.needsLab())
                         .toList()
                 : requestedKinds;
