@@ -15,7 +15,7 @@ Each partition commits about 2,000 entries/s of 3 KB, is polled about 20,000 tim
 - **The commit index** travels alone only if nothing was sent for 1 ms. At low rates that has already passed when an entry commits.
 - **A lagging follower** has its own window and one background read at a time. A follower with 32 MiB to apply asks the owner to pause.
 - **Ownership** is handed over only after the owner has applied all it proposed, so a planned move leaves no unknown outcomes. It returns
-  to the preferred owner after 3 s of health; the delay doubles with each return, up to 64 times.
+  to the preferred owner after 3 s of health; the delay doubles with each return, up to 8 times ([why](fault-suite.md)).
 
 ## Measurements
 
