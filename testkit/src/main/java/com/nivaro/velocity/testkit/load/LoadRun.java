@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 /** One run of a workload against a cluster: traffic, then verification. Its methods are for one calling thread. */
 public final class LoadRun implements AutoCloseable {
     /** Covers the allocation of the histograms and the start of the threads. */
-    private static final long START_DELAY_MILLIS = 300;
+    static final long START_DELAY_MILLIS = 300;
 
     private final LoadOptions options;
     private final RunContext context;
@@ -44,7 +44,7 @@ public final class LoadRun implements AutoCloseable {
         GapTracker gaps = new GapTracker(
                 clients.getPartitionCount(), workload.getMeasurementStartNanos(), workload.getEndNanos());
         dispatcher = new Dispatcher(clock, clients, metricsByZone, gaps);
-        monitor = new ProgressMonitor(context, metricsByZone, options.progress());
+        monitor = new ProgressMonitor(workload, clock, metricsByZone, options.progress());
     }
 
     /** Connects the clients and starts the ramp-up. */

@@ -17,7 +17,8 @@ final class ProgressMonitor {
     /** How long after its timeout the client may take to complete a request. */
     private static final long COMPLETION_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(30);
 
-    private final RunContext context;
+    private final Workload workload;
+    private final RunClock clock;
     private final List<ZoneMetrics> zones;
     private final PrintStream out;
     private final Histogram authorizations = SeriesRecorder.createHistogram();
@@ -25,20 +26,20 @@ final class ProgressMonitor {
     private final List<Second> seconds = new ArrayList<>();
     private long previousErrorCount;
 
-    ProgressMonitor(RunContext context, List<ZoneMetrics> zones, PrintStream out) {
-        this.context = context;
+    ProgressMonitor(Workload workload, RunClock clock, List<ZoneMetrics> zones, PrintStream out) {
+        this.workload = workload;
+        this.clock = clock;
         this.zones = zones;
         this.out = out;
     }
 
     /** Runs until sending has ended and no request is pending. Throws if the client never completes a request. */
     void monitorTraffic(BooleanSupplier isSendingDone) throws InterruptedException {
-        Workload workload = context.workload();
         long startNanos = workload.getMeasurementStartNanos();
         long deadlineNanos = workload.getEndNanos() + 2 * workload.timeout().toNanos() + COMPLETION_MARGIN_NANOS;
         int second = (int) Math.floorDiv(-startNanos, SECOND_NANOS);
         while (!isSendingDone.getAsBoolean() || getPendingCount() > 0) {
-            long nowNanos = context.clock().getNanos();
+            long nowNanos = clock.getNanos();
             if (nowNanos > deadlineNanos) {
                 throw new IllegalStateException(
                         "%d requests were not completed after their timeout".formatted(getPendingCount()));
@@ -47,7 +48,7 @@ final class ProgressMonitor {
             if (nowNanos >= secondEndNanos) {
                 printSecond(collectSecond(second++));
             } else {
-                context.clock().sleepUntil(Math.min(secondEndNanos, nowNanos + POLL_NANOS));
+                clock.sleepUntil(Math.min(secondEndNanos, nowNanos + POLL_NANOS));
             }
         }
         collectSecond(second);

@@ -41,7 +41,8 @@ final class ReportBuilder {
         long startNanos = workload.getMeasurementStartNanos();
         double durationSeconds = workload.duration().toNanos() / 1e9;
         Latency authorization = summarizeSeries(zones, Series.getAuthorizations());
-        Map<String, Latency> authorizationByZone = summarizeZones();
+        Map<String, Latency> authorizationByZone =
+                summarizeZones(dispatcher.clients().getZones(), zones);
         Latency burst = summarizeSeries(Series.BURST_AUTHORIZATION);
         Latency sendDelay = summarizeSeries(Series.SEND_DELAY);
         double worstIntervalLateShare = findWorstIntervalLateShare(zones, (int) Math.ceil(durationSeconds));
@@ -53,7 +54,7 @@ final class ReportBuilder {
                 violations.getCount(),
                 violations.getCountByKind(),
                 violations.getExamples(),
-                sendDelay.count() > 0 && getLateShare(sendDelay) <= MAX_LATE_SHARE,
+                isSendDelayValid(sendDelay),
                 limitFailures.isEmpty(),
                 limitFailures,
                 workload.seed(),
@@ -122,6 +123,10 @@ final class ReportBuilder {
         return failures;
     }
 
+    static boolean isSendDelayValid(Latency sendDelay) {
+        return sendDelay.count() > 0 && getLateShare(sendDelay) <= MAX_LATE_SHARE;
+    }
+
     private static void addLimitFailure(List<String> failures, String scope, double lateShare, double maxShare) {
         if (lateShare > maxShare) {
             failures.add(String.format(Locale.ROOT, "%.2f%% late %s", 100 * lateShare, scope));
@@ -132,12 +137,11 @@ final class ReportBuilder {
         return (double) latency.lateCount() / Math.max(1, latency.count());
     }
 
-    private Map<String, Latency> summarizeZones() {
+    static Map<String, Latency> summarizeZones(List<String> zoneNames, List<ZoneMetrics> zones) {
         Map<String, Latency> latencyByZone = new LinkedHashMap<>();
         for (int index = 0; index < zones.size(); index++) {
             latencyByZone.put(
-                    dispatcher.clients().getZones().get(index),
-                    summarizeSeries(List.of(zones.get(index)), Series.getAuthorizations()));
+                    zoneNames.get(index), summarizeSeries(List.of(zones.get(index)), Series.getAuthorizations()));
         }
         return latencyByZone;
     }
@@ -154,7 +158,7 @@ final class ReportBuilder {
         return summarizeSeries(zones, Set.of(series));
     }
 
-    private static Latency summarizeSeries(List<ZoneMetrics> zones, Set<Series> seriesSet) {
+    static Latency summarizeSeries(List<ZoneMetrics> zones, Set<Series> seriesSet) {
         Histogram total = SeriesRecorder.createHistogram();
         long lateCount = 0;
         for (ZoneMetrics zone : zones) {

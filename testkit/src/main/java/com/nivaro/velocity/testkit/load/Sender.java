@@ -1,23 +1,11 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.load.AcknowledgedCharges.Charge;
-import java.util.Comparator;
 import java.util.List;
-import java.util.PriorityQueue;
 import java.util.SplittableRandom;
-import java.util.concurrent.locks.LockSupport;
 
 /** One thread's part of the traffic: a Poisson process that never waits for an answer. Ends early if interrupted. */
 final class Sender implements Runnable {
-    /** Requests that fall due during one park are sent together through one client, which costs fewer system calls. */
-    private static final long MIN_PARK_NANOS = 100_000;
-
-    /** High enough to trigger the JIT's optimizing compiler within a second, and low enough to leave it the CPU. */
-    private static final double MAX_INITIAL_RATE = 15_000;
-
-    /** Later arrivals of the ramp-up are dropped, so that interpreted code leaves no backlog for the measurement. */
-    private static final long MAX_RAMP_UP_DELAY_NANOS = 20_000_000;
-
     private static final double RECENT_CHARGE_SECONDS = 5;
     private static final int MAX_CHARGE_PICK_COUNT = 16;
 
@@ -29,15 +17,12 @@ final class Sender implements Runnable {
     private final int senderCount;
     private final int zoneCount;
     private final int clientCount;
-    private final long endNanos;
     private final double requestsPerAuthorization;
     private final SplittableRandom random;
-    private final PriorityQueue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
+    private final ArrivalProcess arrivals;
     private long transactionCount;
     private int clientIndex;
     private long clientSwitchNanos;
-
-    private record Retry(long dueNanos, Request<?> request, Series series) {}
 
     Sender(
             RunContext context,
@@ -55,46 +40,19 @@ final class Sender implements Runnable {
         zoneCount = dispatcher.clients().getZones().size();
         clientCount = dispatcher.clients().getClientCount();
         clientIndex = senderIndex % clientCount;
-        endNanos = workload.getEndNanos();
+        arrivals = new ArrivalProcess(workload, context.clock(), random);
         requestsPerAuthorization = 1 + workload.cardReadRatio() + workload.merchantReadRatio() + workload.refundRatio();
     }
 
     @Override
     public void run() {
-        double meanIntervalNanos = 1e9 * senderCount / (workload.rate() * requestsPerAuthorization);
-        double rampUpNanos = (double) workload.rampUp().toNanos();
-        long abandonNanos = endNanos + workload.timeout().toNanos();
-        double initialRateShare = Math.min(0.5, MAX_INITIAL_RATE / workload.rate());
-        double arrivalNanos = 0;
-        // Candidates arrive at the full rate; during the ramp-up only a rising share of them is sent.
-        while ((arrivalNanos += random.nextExponential() * meanIntervalNanos) < (double) endNanos) {
-            double progress = (arrivalNanos + 1) / (rampUpNanos + 1);
-            if (random.nextDouble() < initialRateShare + progress * progress * progress * progress
-                    && !sendArrival((long) arrivalNanos, abandonNanos)) {
-                return;
-            }
-        }
+        arrivals.generateArrivals(workload.rate() * requestsPerAuthorization / senderCount, this::sendArrival);
     }
 
-    /** Returns false if the run was cancelled, or if this thread has fallen so far behind that it must stop. */
-    private boolean sendArrival(long dueNanos, long abandonNanos) {
-        while (!retries.isEmpty() && retries.element().dueNanos() <= dueNanos) {
-            Retry retry = retries.remove();
-            long sentNanos = parkUntil(retry.dueNanos());
-            int anyClientIndex = random.nextInt(clientCount);
-            dispatcher.sendRequest(retry.request(), retry.series(), anyClientIndex, retry.dueNanos(), sentNanos);
-        }
-        long nowNanos = parkUntil(dueNanos);
-        if (nowNanos > abandonNanos || Thread.currentThread().isInterrupted()) {
-            return false;
-        }
-        if (nowNanos - dueNanos > MAX_RAMP_UP_DELAY_NANOS
-                && dueNanos < workload.rampUp().toNanos()) {
-            return true;
-        }
+    private void sendArrival(long dueNanos, long nowNanos) {
         if (nowNanos >= clientSwitchNanos) {
             clientIndex = (clientIndex + zoneCount) % clientCount;
-            clientSwitchNanos = nowNanos + MIN_PARK_NANOS;
+            clientSwitchNanos = nowNanos + ArrivalProcess.MIN_PARK_NANOS;
         }
         double choice = random.nextDouble() * requestsPerAuthorization - 1;
         if (choice < 0) {
@@ -104,25 +62,11 @@ final class Sender implements Runnable {
         } else {
             sendRead(choice < workload.refundRatio() + workload.merchantReadRatio(), dueNanos, nowNanos);
         }
-        return true;
-    }
-
-    /** Returns the current time. */
-    private long parkUntil(long dueNanos) {
-        long nowNanos = context.clock().getNanos();
-        while (nowNanos < dueNanos && !Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(Math.max(dueNanos - nowNanos, MIN_PARK_NANOS));
-            nowNanos = context.clock().getNanos();
-        }
-        return nowNanos;
     }
 
     private void sendAuthorization(long dueNanos, long nowNanos) {
         Transaction transaction = createTransaction(transactionCount++);
-        long maxAgeMillis = random.nextDouble() < workload.lateEventShare()
-                ? workload.maxLateEventAge().toMillis()
-                : workload.maxEventAge().toMillis();
-        long timeMillis = context.clock().toWallMillis(dueNanos) - random.nextLong(maxAgeMillis + 1);
+        long timeMillis = arrivals.drawEventTimeMillis(dueNanos);
         Authorization authorization =
                 Authorization.createNew(context, transaction, timeMillis, nowNanos, chargesBySender.get(senderIndex));
         Series series = context.keys().isBurstCard(transaction.card())
@@ -193,8 +137,10 @@ final class Sender implements Runnable {
 
     private void scheduleRetry(double probability, Request<?> request, Series series, long dueNanos) {
         if (random.nextDouble() < probability) {
-            long delayNanos = random.nextLong(workload.maxRetryDelay().toNanos() + 1);
-            retries.add(new Retry(dueNanos + delayNanos, request, series));
+            arrivals.scheduleRetry(
+                    dueNanos,
+                    (retryDueNanos, nowNanos) -> dispatcher.sendRequest(
+                            request, series, random.nextInt(clientCount), retryDueNanos, nowNanos));
         }
     }
 

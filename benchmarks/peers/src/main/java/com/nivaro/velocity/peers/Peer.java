@@ -1,0 +1,17 @@
+package com.nivaro.velocity.peers;
+
+import com.nivaro.velocity.testkit.load.PeerClient;
+
+/** Another system that does the authorization job. */
+public interface Peer {
+    /** Returns when the servers accept authorizations. */
+    void startServers(PeerLab lab);
+
+    /** Is called on a thread in the client namespace of {@code zone}. Threads that it starts inherit that namespace. */
+    PeerClient connectClient(PeerLab lab, String zone);
+
+    /** Spreads cards evenly over {@code shardCount} shards. */
+    static int findShard(long card, int shardCount) {
+        return (int) (((card * 0x9E3779B97F4A7C15L) >>> 33) % shardCount);
+    }
+}

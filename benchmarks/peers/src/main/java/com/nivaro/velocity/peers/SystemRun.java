@@ -1,0 +1,73 @@
+package com.nivaro.velocity.peers;
+
+import com.nivaro.velocity.peers.hazelcast.HazelcastPeer;
+import com.nivaro.velocity.peers.kafka.KafkaPeer;
+import com.nivaro.velocity.peers.valkey.ValkeyPeer;
+import com.nivaro.velocity.testkit.load.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+/** The process that starts one system, applies its rates, and appends a CSV row for each. */
+final class SystemRun implements Callable<Integer> {
+    @Parameters(index = "0")
+    private SystemName system = SystemName.VELOCITY;
+
+    @Parameters(index = "1")
+    private int round;
+
+    @Parameters(index = "2")
+    private Path resultFile = Path.of("");
+
+    @Mixin
+    private CompareOptions options = new CompareOptions();
+
+    public static void main(String[] arguments) {
+        CompareCommand.executeCommand(new SystemRun(), arguments);
+    }
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        System.out.printf("%n%s, round %d: starting%n", system, round);
+        Deployment deployment = startDeployment();
+        System.out.printf("%s, round %d: priming%n", system, round);
+        if (runStep(deployment, options.createPrimingWorkload(system, round))
+                        .traffic()
+                        .wrongAnswerCount()
+                > 0) {
+            throw new IllegalStateException(system + " gave wrong answers during priming");
+        }
+        int missCount = 0;
+        for (Workload workload : options.createWorkloads(system, round)) {
+            System.out.printf("%s, round %d: offering %.0f authorizations/s%n", system, round, workload.rate());
+            StepResult result = runStep(deployment, workload);
+            Files.writeString(resultFile, result.formatCsvRow() + "\n", StandardOpenOption.APPEND);
+            missCount = result.isSustained() ? 0 : missCount + 1;
+            if (missCount >= options.maxMissCount) {
+                break;
+            }
+        }
+        return ExitCode.OK;
+    }
+
+    private Deployment startDeployment() {
+        Settings settings = options.getSettings(system);
+        return switch (system) {
+            case VELOCITY -> new VelocityDeployment(options);
+            case HAZELCAST -> new PeerDeployment(options, new HazelcastPeer(settings));
+            case VALKEY -> new PeerDeployment(options, new ValkeyPeer(settings));
+            case KAFKA -> new PeerDeployment(options, new KafkaPeer(settings));
+        };
+    }
+
+    private StepResult runStep(Deployment deployment, Workload workload) throws InterruptedException {
+        ResourceMeter meter = deployment.createMeter();
+        StepResult.Traffic traffic = deployment.runWorkload(workload, meter);
+        return new StepResult(system, round, workload.rate(), traffic, meter.getUsage());
+    }
+}

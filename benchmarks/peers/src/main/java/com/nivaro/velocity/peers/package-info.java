@@ -1,0 +1,5 @@
+/** The comparison of Velocity with other systems; see benchmarks/README.md. */
+@NullMarked
+package com.nivaro.velocity.peers;
+
+import org.jspecify.annotations.NullMarked;
