@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import io.netty.buffer.ByteBuf;
 import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -153,7 +154,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         body = new ByteWriter((int) Math.min(contentLength, UNCOUNTED_BYTES));
         if (expectsContinue) {
             context.writeAndFlush(
-                    new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE),
+                    HttpResponses.encodeContinue(context.alloc()),
                     context.voidPromise());
         }
     }
@@ -193,12 +194,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         body = new ByteWriter(0);
         executing = false;
         responding = true;
-        FullHttpResponse response = HttpResponses.createResponse(context.alloc(), head, result, keepAlive);
+        ByteBuf response = HttpResponses.encodeResponse(context.alloc(), head, result, keepAlive);
         // Responses may use twice the limit, so that new bodies are refused before finished work is discarded.
-        if (!countBufferedBytes(response.content().readableBytes(), 2 * budget.getLimitBytes())) {
+        if (!countBufferedBytes(response.readableBytes(), 2 * budget.getLimitBytes())) {
             response.release();
             ErrorCode code = head.method().equals(HttpMethod.POST) ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.OVERLOADED;
-            response = HttpResponses.createResponse(context.alloc(), head, describeExhaustedBudget(code), keepAlive);
+            response = HttpResponses.encodeResponse(context.alloc(), head, describeExhaustedBudget(code), keepAlive);
             releaseBufferedBytes();
         }
         context.writeAndFlush(response).addListener(written -> {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import io.netty.buffer.PooledByteBufAllocator;
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.tls.NodeTls;
@@ -81,7 +82,8 @@ public final class HttpGateway implements AutoCloseable {
                 .group(group)
                 .channel(NettyTransport.getServerChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childOption(ChannelOption.TCP_NODELAY, true)
+.childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+.childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ConnectionInitializer(new ApiHandler(client, isServing), budget, tls))
                 .bind(address)
@@ -145,7 +147,6 @@ public final class HttpGateway implements AutoCloseable {
                     .addLast(
                             new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
                             new HttpRequestDecoder(config),
-                            new HttpResponseEncoder(),
                             new HttpConnection(api, budget, tls != null));
         }
     }

@@ -1,55 +1,58 @@
 package com.nivaro.velocity.server.http;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufOutputStream;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.HttpHeaderNames;
-import io.netty.handler.codec.http.HttpHeaderValues;
-import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.HttpVersion;
-import io.netty.util.AsciiString;
 
-/** Builds the response for a result of {@link ApiHandler}. */
+/**
+ * Encodes the response for a result of {@link ApiHandler} into one buffer, which is cheaper than Netty's header map and
+ * encoder ({@code journal/client.md}). No header holds text from the request.
+ */
 final class HttpResponses {
-    private static final AsciiString PROBLEM_CONTENT_TYPE = AsciiString.cached("application/problem+json");
+    /** The body is written first, at this offset, because the head holds its length. */
+    private static final int MAX_HEAD_BYTES = 256;
+
     private static final int TYPICAL_BODY_BYTES = 512;
+    private static final String SUCCESS_HEAD = "HTTP/1.1 200 OK\r\ncontent-type: application/json\r\n";
 
     private HttpResponses() {}
 
-    static FullHttpResponse createResponse(
-            ByteBufAllocator allocator, HttpRequest request, Object result, boolean keepAlive) {
+    static ByteBuf encodeContinue(ByteBufAllocator allocator) {
+        return ByteBufUtil.writeAscii(allocator, "HTTP/1.1 100 Continue\r\n\r\n");
+    }
+
+    static ByteBuf encodeResponse(ByteBufAllocator allocator, HttpRequest request, Object result, boolean keepAlive) {
         Object document = result instanceof ApiHandler.MethodNotAllowed refusal ? refusal.problem() : result;
-        HttpResponseStatus status = document instanceof Problem problem
-                ? HttpResponseStatus.valueOf(problem.status())
-                : HttpResponseStatus.OK;
-        ByteBuf content = allocator.ioBuffer(TYPICAL_BODY_BYTES);
-        ResultJson.write(document, new ByteBufOutputStream(content));
-        content.writeByte('\n');
-        FullHttpResponse response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, content);
-        HttpHeaders headers = response.headers();
-        headers.set(
-                HttpHeaderNames.CONTENT_TYPE,
-                document instanceof Problem ? PROBLEM_CONTENT_TYPE : HttpHeaderValues.APPLICATION_JSON);
-        headers.setInt(HttpHeaderNames.CONTENT_LENGTH, content.readableBytes());
+        ByteBuf response = allocator.ioBuffer(MAX_HEAD_BYTES + TYPICAL_BODY_BYTES).writerIndex(MAX_HEAD_BYTES);
+        ResultJson.write(document, new ByteBufOutputStream(response));
+        int contentLength = response.writeByte('\n').writerIndex() - MAX_HEAD_BYTES;
         // A cache between the caller and the node would serve a stale answer without its label.
-        headers.set(HttpHeaderNames.CACHE_CONTROL, HttpHeaderValues.NO_STORE);
-        if (!keepAlive || !request.protocolVersion().isKeepAliveDefault()) {
-            headers.set(HttpHeaderNames.CONNECTION, keepAlive ? HttpHeaderValues.KEEP_ALIVE : HttpHeaderValues.CLOSE);
+        byte[] head = ((document instanceof Problem problem ? formatProblemHead(problem, result) : SUCCESS_HEAD)
+                        + formatConnectionHeader(request, keepAlive)
+                        + "cache-control: no-store\r\ncontent-length: " + contentLength + "\r\n\r\n")
+                .getBytes(US_ASCII);
+        int headOffset = MAX_HEAD_BYTES - head.length;
+        int endOffset = request.method().equals(HttpMethod.HEAD) ? MAX_HEAD_BYTES : response.writerIndex();
+        return response.setBytes(headOffset, head).setIndex(headOffset, endOffset);
+    }
+
+    private static String formatProblemHead(Problem problem, Object result) {
+        HttpResponseStatus status = HttpResponseStatus.valueOf(problem.status());
+        return "HTTP/1.1 " + status + "\r\ncontent-type: application/problem+json\r\n"
+                + (result instanceof ApiHandler.MethodNotAllowed refusal ? "allow: " + refusal.allowedMethods() + "\r\n" : "")
+                + (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS) ? "retry-after: 1\r\n" : "");
+    }
+
+    private static String formatConnectionHeader(HttpRequest request, boolean keepAlive) {
+        if (!keepAlive) {
+            return "connection: close\r\n";
         }
-        if (result instanceof ApiHandler.MethodNotAllowed refusal) {
-            headers.set(HttpHeaderNames.ALLOW, refusal.allowedMethods());
-        }
-        if (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS)) {
-            headers.setInt(HttpHeaderNames.RETRY_AFTER, 1);
-        }
-        if (request.method().equals(HttpMethod.HEAD)) {
-            content.clear();
-        }
-        return response;
+        return request.protocolVersion().isKeepAliveDefault() ? "" : "connection: keep-alive\r\n";
     }
 }

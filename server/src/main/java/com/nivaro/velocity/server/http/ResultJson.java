@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import tools.jackson.core.util.JsonRecyclerPools;
 import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.AppendResult;
@@ -28,7 +29,7 @@ import tools.jackson.core.json.JsonFactory;
 
 /** Renders the client's results as the JSON of {@code docs/http-api.md}. */
 public final class ResultJson {
-    private static final JsonFactory FACTORY = new JsonFactory();
+    private static final JsonFactory FACTORY = JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
 
     private ResultJson() {}
 
