@@ -77,7 +77,7 @@ public final class HttpGateway implements AutoCloseable {
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
         EventLoopGroup group =
-                NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
+                new HttpEventLoops(threadCount);
         ChannelFuture bindFuture = new ServerBootstrap()
                 .group(group)
                 .channel(NettyTransport.getServerChannelClass())
