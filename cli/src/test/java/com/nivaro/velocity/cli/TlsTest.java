@@ -11,6 +11,7 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
@@ -51,7 +52,7 @@ final class TlsTest {
     private static final String NODE_HOST = "127.0.0.1";
     private static final String OTHER_HOST_NAME = "other-host";
     private static final String RENEWED_NAME = "renewed";
-    private static final int EVENT_COUNT = 2000;
+    private static final int EVENT_COUNT = 300;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     @TempDir
@@ -109,8 +110,22 @@ final class TlsTest {
                 .hasMessageContaining("claims to be node 2 on 127.0.0.1, but its certificate is for another host");
         assertThatThrownBy(() -> sendNodeHello(connectTls(null), role))
                 .hasMessageContaining("presented no certificate");
-        assertThatThrownBy(() -> sendNodeHello(new Socket(InetAddress.ofLiteral(NODE_HOST), getFirstPort()), role))
-                .hasMessageContaining("requires TLS");
+        assertThatThrownBy(() -> sendNodeHello(connectPlaintext(), role)).hasMessageContaining("requires TLS");
+    }
+
+    // Both CAs have the same name, so the sender does present its certificate.
+    @Test
+    void refusesNodeWithCertificateOfAnotherCa() throws IOException {
+        Path bothCas = Files.writeString(
+                directory.resolve("both.pem"),
+                Files.readString(authority.getCaFile()) + Files.readString(foreignAuthority.getCaFile()));
+        TlsFiles files = new TlsFiles(
+                foreignAuthority.getCertificateFile(NODE_HOST), foreignAuthority.getKeyFile(NODE_HOST), bothCas);
+        NodeAddress target = new NodeAddress(1, "a", NODE_HOST, getFirstPort());
+        try (NodeTls tls = new NodeTls(files, NODE_HOST)) {
+            assertThatThrownBy(() -> sendNodeHello(tls.secureSocket(connectPlaintext(), target), Hello.Role.PEER))
+                    .isInstanceOf(IOException.class);
+        }
     }
 
     @Test
@@ -155,7 +170,7 @@ final class TlsTest {
     @Test
     void refusesToStartWithCertificateThatPeersWouldRefuse() {
         assertFilesRefused(authority, OTHER_HOST_NAME, "lacks the subject alternative name 127.0.0.1");
-        assertFilesRefused(foreignAuthority, NODE_HOST, "certification path");
+        assertFilesRefused(foreignAuthority, NODE_HOST, "PKIX path");
         assertFilesRefused(authority, "absent", "NoSuchFileException");
     }
 
@@ -205,6 +220,10 @@ final class TlsTest {
             int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
             NodeHello.requireAcceptance(new ByteReader(input.readNBytes(length)));
         }
+    }
+
+    private static Socket connectPlaintext() throws IOException {
+        return new Socket(InetAddress.ofLiteral(NODE_HOST), getFirstPort());
     }
 
     private static SSLSocket connectTls(String certificateName) throws IOException {

@@ -1,22 +1,18 @@
 package com.nivaro.velocity.server.http;
 
-import io.netty.buffer.ByteBuf;
 import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.server.tls.NodeTls;
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
-import io.netty.handler.codec.http.DefaultFullHttpResponse;
-import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
-import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
@@ -153,9 +149,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         body = new ByteWriter((int) Math.min(contentLength, UNCOUNTED_BYTES));
         if (expectsContinue) {
-            context.writeAndFlush(
-                    HttpResponses.encodeContinue(context.alloc()),
-                    context.voidPromise());
+            context.writeAndFlush(HttpResponses.encodeContinue(context.alloc()), context.voidPromise());
         }
     }
 

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.http;
 
-import io.netty.buffer.PooledByteBufAllocator;
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
@@ -12,9 +12,7 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
-import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.timeout.IdleStateHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -76,14 +74,13 @@ public final class HttpGateway implements AutoCloseable {
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-        EventLoopGroup group =
-                new HttpEventLoops(threadCount);
+        EventLoopGroup group = new HttpEventLoops(threadCount);
         ChannelFuture bindFuture = new ServerBootstrap()
                 .group(group)
                 .channel(NettyTransport.getServerChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
-.childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
-.childOption(ChannelOption.TCP_NODELAY, true)
+                .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
+                .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ConnectionInitializer(new ApiHandler(client, isServing), budget, tls))
                 .bind(address)

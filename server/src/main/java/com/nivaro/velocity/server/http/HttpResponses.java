@@ -29,7 +29,8 @@ final class HttpResponses {
 
     static ByteBuf encodeResponse(ByteBufAllocator allocator, HttpRequest request, Object result, boolean keepAlive) {
         Object document = result instanceof ApiHandler.MethodNotAllowed refusal ? refusal.problem() : result;
-        ByteBuf response = allocator.ioBuffer(MAX_HEAD_BYTES + TYPICAL_BODY_BYTES).writerIndex(MAX_HEAD_BYTES);
+        ByteBuf response =
+                allocator.ioBuffer(MAX_HEAD_BYTES + TYPICAL_BODY_BYTES).writerIndex(MAX_HEAD_BYTES);
         ResultJson.write(document, new ByteBufOutputStream(response));
         int contentLength = response.writeByte('\n').writerIndex() - MAX_HEAD_BYTES;
         // A cache between the caller and the node would serve a stale answer without its label.
@@ -45,7 +46,9 @@ final class HttpResponses {
     private static String formatProblemHead(Problem problem, Object result) {
         HttpResponseStatus status = HttpResponseStatus.valueOf(problem.status());
         return "HTTP/1.1 " + status + "\r\ncontent-type: application/problem+json\r\n"
-                + (result instanceof ApiHandler.MethodNotAllowed refusal ? "allow: " + refusal.allowedMethods() + "\r\n" : "")
+                + (result instanceof ApiHandler.MethodNotAllowed refusal
+                        ? "allow: " + refusal.allowedMethods() + "\r\n"
+                        : "")
                 + (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS) ? "retry-after: 1\r\n" : "");
     }
 

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.http;
 
-import tools.jackson.core.util.JsonRecyclerPools;
 import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.AppendResult;
@@ -26,10 +25,13 @@ import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JsonGenerator;
 import tools.jackson.core.ObjectWriteContext;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Renders the client's results as the JSON of {@code docs/http-api.md}. */
 public final class ResultJson {
-    private static final JsonFactory FACTORY = JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
 
     private ResultJson() {}
 

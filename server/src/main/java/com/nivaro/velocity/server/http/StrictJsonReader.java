@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.http;
 
-import tools.jackson.core.util.JsonRecyclerPools;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -18,10 +17,13 @@ import tools.jackson.core.JsonToken;
 import tools.jackson.core.ObjectReadContext;
 import tools.jackson.core.TokenStreamLocation;
 import tools.jackson.core.json.JsonFactory;
+import tools.jackson.core.util.JsonRecyclerPools;
 
 /** Reads JSON without any coercion. Each {@code read} method starts at the first token of its value and ends at the last. */
 final class StrictJsonReader {
-    private static final JsonFactory FACTORY = JsonFactory.builder().recyclerPool(JsonRecyclerPools.threadLocalPool()).build();
+    private static final JsonFactory FACTORY = JsonFactory.builder()
+            .recyclerPool(JsonRecyclerPools.threadLocalPool())
+            .build();
     private static final int MAX_MEMBER_COUNT = 4096;
 
     private final JsonParser parser;

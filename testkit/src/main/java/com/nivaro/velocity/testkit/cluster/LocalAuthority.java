@@ -11,7 +11,6 @@ import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.UUID;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -47,8 +46,7 @@ public record LocalAuthority(Path directory) {
                 Files.createDirectories(
                         directory, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
                 Files.deleteIfExists(getStoreFile());
-                generateKeyPair(
-                        CA_ALIAS, "-dname CN=velocity-%s -ext bc:c -ext ku:c=keyCertSign".formatted(UUID.randomUUID()));
+                generateKeyPair(CA_ALIAS, "-dname CN=velocity-local-ca -ext bc:c -ext ku:c=keyCertSign");
             }
             if (!Files.exists(getCertificateFile(name))) {
                 generateKeyPair(
