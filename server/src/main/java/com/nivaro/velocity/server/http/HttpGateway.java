@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import io.netty.util.concurrent.DefaultThreadFactory;
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.tls.NodeTls;
@@ -74,7 +75,7 @@ public final class HttpGateway implements AutoCloseable {
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-        EventLoopGroup group = new HttpEventLoops(threadCount);
+        EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
         ChannelFuture bindFuture = new ServerBootstrap()
                 .group(group)
                 .channel(NettyTransport.getServerChannelClass())
