@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.http;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.tls.NodeTls;
@@ -14,6 +13,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -75,7 +75,8 @@ public final class HttpGateway implements AutoCloseable {
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-        EventLoopGroup group = NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
+        EventLoopGroup group =
+                NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
         ChannelFuture bindFuture = new ServerBootstrap()
                 .group(group)
                 .channel(NettyTransport.getServerChannelClass())

@@ -35,6 +35,7 @@ final class ClusterProbe implements AutoCloseable {
         this.supervisor = supervisor;
         client = VelocityClient.builder()
                 .servers(supervisor.getCluster().getServers())
+                .tls(supervisor.getCluster().createClientTls())
                 .timeout(REQUEST_TIMEOUT)
                 .connect();
         lastStatus = client.getStatus();
