@@ -109,3 +109,6 @@ and about 20,000/s the HTTP threads took 56 to 61 µs against 50 to 54 µs, and 
 
 What remains is half kernel time: a receive, a send and part of a wake-up per request, which HTTP/1.1 without pipelining cannot
 merge. JSON is 11%. Batches avoid both system calls per event. io_uring was not tried.
+
+One run with `--tls --network-namespaces`, at a load average of 62, gave 7,311 single appends/s, 84,791 batched events/s and
+13,683 reads/s, with no wrong answer. It says little about TLS, and neither case has been measured on CPUs of its own.
