@@ -11,15 +11,15 @@ traffic and the same limit, and each peer needs settings that suit a 2 ms round 
 - The history checker needs log positions, which peers do not have. `SerialOrderChecker` uses the count as the position:
   the counts of a card's charges must be distinct, and each spend must be the previous one plus the amount.
 - Each system and round gets a new generator JVM, so that no client library inherits another's threads or JIT profile.
-- The clients' threads inherit their zone's network namespace. For Hazelcast, `ss` in each zone showed one connection
-  from each zone's client address and none from the host, which would have bypassed the delay.
+- The clients' threads inherit their zone's network namespace. For Hazelcast and Kafka, `ss` in each zone showed
+  connections from every zone's client address and none from the host, which would have bypassed the delay.
 - The earlier Valkey client sent `WAIT` and then `WAITAOF` for each batch, because a replica reports an fsync only when
   it is asked again. Across zones that costs four round trips. Here a batch ends with `WAITAOF` alone, and one more
   connection per primary repeats a `WAIT` that times out after 1 ms.
 
 ## Tuning
 
-Every row is one run of 4 s, with 3 × 4 CPUs for the servers and 4 for the generator and the delay line. **The machine
+Every row is one run, of 4 s unless stated, with 3 × 4 CPUs for the servers and 4 for the generator and the delay line. **The machine
 was shared and had a load average of 33 to 105 on 32 CPUs.** The generator was late in every run and no system held the
 limit, so only large effects mean anything. No answer was wrong, and no zone sent more than 15,000 packets/s.
 
@@ -41,6 +41,8 @@ limit, so only large effects mean anything. No answer was wrong, and no zone sen
 | | | 100,000 | 53,200 | 2,003 | 3,256 | 52 |
 | Kafka, `commit_interval=50ms`, `linger=5ms` (default) | 76 | 10,000 | 10,000 | 226 | 343 | 636 |
 | | | 50,000 | 47,500 | 289 | 607 | 117 |
+| The same again, for 10 s | not recorded | 10,000 | 10,000 | 359 | 619 | 457 |
+| | | 50,000 | 19,500 | 8,864 | 14,443 | 240 |
 
 - Valkey without polling had a long tail at 100,000/s, so polling stays. Three primaries used less CPU than six at about
   the same latency. Six stay, because three saturated at 109,000/s in the earlier trials and six at 207,000/s.
