@@ -17,6 +17,7 @@
     <module>server</module>
     <module>simulator</module>
     <module>testkit</module>
+    <module>fuzz</module>
     <module>examples</module>
     <module>cli</module>
     <module>benchmarks/peers</module>

@@ -142,7 +142,7 @@ final class DecisionCalls {
     }
 
     /** Returns nothing if the outcome belongs to another stream. */
-    private static Optional<DecisionResult> readOutcome(
+    static Optional<DecisionResult> readOutcome(
             ClusterMetadata cluster, StreamCodec stream, boolean replayed, ByteReader answer, int partition) {
         Position position = Position.read(answer, partition);
         long time = answer.readVarLong();
@@ -150,7 +150,7 @@ final class DecisionCalls {
         if (body.readVarInt() != stream.getId()) {
             return Optional.empty();
         }
-        int decisionIndex = body.readVarInt();
+        int decisionIndex = stream.readDecisionIndex(body);
         String idempotencyKey = PackedText.read(body);
         String key = PackedText.read(body);
         String eventId = body.readBoolean() ? PackedText.read(body) : null;

@@ -1,6 +1,8 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
@@ -57,6 +59,14 @@ final class StreamCodec {
 
     int getDecisionIndex(String decisionName) {
         return getIndex(decisionNames, decisionName, ErrorCode.UNKNOWN_DECISION, "decision");
+    }
+
+    int readDecisionIndex(ByteReader reader) {
+        int decisionIndex = reader.readVarInt();
+        if (decisionIndex >= decisionNames.size()) {
+            throw new MalformedDataException("unknown decision index=%d".formatted(decisionIndex));
+        }
+        return decisionIndex;
     }
 
     String getDecisionName(int decisionIndex) {

@@ -6,4 +6,9 @@ import com.nivaro.velocity.protocol.ByteWriter;
 public interface ClientSession {
     /** Returns the buffer for whole response frames. The host sends it after the poll; a closed session discards it. */
     ByteWriter getResponseBuffer();
+
+    /** Returns whether no response can reach the client any more. */
+    default boolean isClosed() {
+        return false;
+    }
 }

@@ -7,7 +7,8 @@ import java.util.concurrent.TimeUnit;
  *
  * @param checkpointBytes the most change that a partition collects in memory before it starts a checkpoint
  * @param checkpointIntervalNanos the longest that any change waits for a checkpoint, which bounds replay at start
- * @param maxPendingRequests the number of unanswered writes, and of unanswered reads, beyond which more are refused
+ * @param maxPendingRequests the number of unanswered writes, and of unanswered reads, beyond which more are refused;
+ *     a request counts several times if it is large or reads many records, so that this also bounds their memory
  * @param maxOutboxBytes the size of undelivered secondary-key deltas beyond which writes are refused
  */
 public record EngineOptions(

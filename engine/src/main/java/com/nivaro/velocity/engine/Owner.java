@@ -23,7 +23,7 @@ final class Owner {
     private final DeltaSender deltaSender;
     private final DeltaReceiver deltaReceiver;
     private final Consumer<PendingWrite> writeCompletion = this::completeWrite;
-    private int pendingWriteCount;
+    private int pendingWeight;
     private long nextDigestNanos;
     private long digestOffset;
 
@@ -50,12 +50,12 @@ final class Owner {
     }
 
     void addWrite(PendingWrite write) {
-        pendingWriteCount++;
+        pendingWeight += write.weight;
         latches.acquire(write);
     }
 
-    int getPendingWriteCount() {
-        return pendingWriteCount;
+    int getPendingWeight() {
+        return pendingWeight;
     }
 
     DeltaSender getDeltaSender() {
@@ -112,7 +112,7 @@ final class Owner {
     }
 
     private void completeWrite(PendingWrite write) {
-        pendingWriteCount--;
+        pendingWeight -= write.weight;
         latches.release(write);
     }
 }

@@ -5,14 +5,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A write from its arrival at the owner until its command is applied. */
 final class PendingWrite {
+    private static final int BYTES_PER_WEIGHT = 1024;
+
     final Request request;
     final PreparedWrite prepared;
     final RecordKey[] keys;
 
+    /** What it counts against {@link EngineOptions#maxPendingRequests}. */
+    final int weight;
+
     /** The current value of each of {@link #keys}, complete once the lookup has finished. */
     final byte[] @Nullable [] stored;
 
-    PendingWrite(Request request, PreparedWrite prepared) {
+    PendingWrite(Request request, PreparedWrite prepared, int bodyBytes) {
+        weight = 1 + bodyBytes / BYTES_PER_WEIGHT;
         this.request = request;
         this.prepared = prepared;
         byte[][] recordKeys = prepared.getRecordKeys();

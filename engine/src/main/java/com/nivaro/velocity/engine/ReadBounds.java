@@ -9,7 +9,13 @@ import java.util.concurrent.TimeUnit;
 record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offsets) {
     static ReadBounds read(ByteReader body, int partitionCount) {
         long maxStalenessMillis = body.readVarLong();
-        int[] partitions = new int[body.readCount()];
+        int positionCount = body.readCount();
+        if (positionCount > partitionCount) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_TOKEN,
+                    "min_position has %d entries, but partition_count=%d".formatted(positionCount, partitionCount));
+        }
+        int[] partitions = new int[positionCount];
         long[] offsets = new long[partitions.length];
         for (int index = 0; index < partitions.length; index++) {
             partitions[index] = body.readVarInt();

@@ -17,6 +17,7 @@ final class ReadQueue {
 
     private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long NO_ROUND = Long.MAX_VALUE;
+    private static final int POSITIONS_PER_WEIGHT = 64;
 
     /** A read from its arrival until its answer. */
     private static final class PendingRead {
@@ -24,6 +25,7 @@ final class ReadQueue {
         final ReadBounds bounds;
         final PreparedRead prepared;
         final Freshness freshness;
+        final int weight;
         long requiredRound = NO_ROUND;
 
         /** The checkpointed value of each record key, valid while no further checkpoint has completed. */
@@ -36,6 +38,7 @@ final class ReadQueue {
             this.bounds = bounds;
             this.prepared = prepared;
             this.freshness = freshness;
+            weight = Math.max(1, prepared.getRecordKeys().length) + bounds.partitions().length / POSITIONS_PER_WEIGHT;
         }
     }
 
@@ -46,7 +49,10 @@ final class ReadQueue {
     private final PrimaryFreshness primaryFreshness;
     private final SecondaryFreshness secondaryFreshness;
     private final ArrayDeque<PendingRead> waitingReads = new ArrayDeque<>();
-    private int runningLookupCount;
+
+    /** Of the reads that wait here or for a lookup; see {@link EngineOptions#maxPendingRequests}. */
+    private int pendingWeight;
+
     private long lastScanNanos;
     private boolean closed;
 
@@ -72,8 +78,7 @@ final class ReadQueue {
             refuseWhileClosed(request);
             return;
         }
-        if (waitingReads.size() + runningLookupCount
-                >= context.config().options().maxPendingRequests()) {
+        if (pendingWeight >= context.config().options().maxPendingRequests()) {
             request.refuse(ErrorCode.OVERLOADED, "the replica has too many waiting reads");
             return;
         }
@@ -103,7 +108,11 @@ final class ReadQueue {
         }
         lastScanNanos = nowNanos;
         for (int remainingCount = waitingReads.size(); remainingCount > 0; remainingCount--) {
-            advanceRead(waitingReads.remove(), nowNanos);
+            PendingRead read = waitingReads.remove();
+            pendingWeight -= read.weight;
+            if (!read.request.session().isClosed()) {
+                advanceRead(read, nowNanos);
+            }
         }
         return waitingReads.isEmpty() ? Shard.NO_DEADLINE : nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
     }
@@ -134,6 +143,7 @@ final class ReadQueue {
                 lookUpRecords(read);
             }
         } else if (nowNanos < read.request.deadlineNanos()) {
+            pendingWeight += read.weight;
             waitingReads.add(read);
         } else if (current) {
             read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica did not reach min_position in time");
@@ -144,9 +154,9 @@ final class ReadQueue {
 
     private void lookUpRecords(PendingRead read) {
         long checkpointIndex = checkpointer.getCheckpointIndex();
-        runningLookupCount++;
+        pendingWeight += read.weight;
         storage.readRecords(List.of(read.prepared.getRecordKeys()), records -> {
-            runningLookupCount--;
+            pendingWeight -= read.weight;
             if (closed) {
                 refuseWhileClosed(read.request);
                 return;

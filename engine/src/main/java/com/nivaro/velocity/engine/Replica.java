@@ -101,7 +101,8 @@ final class Replica implements RaftHost, AutoCloseable {
             request.refuse(ErrorCode.OVERLOADED, overload);
             return;
         }
-        PendingWrite write = new PendingWrite(request, state.prepareWrite(type, body));
+        int bodyBytes = body.getRemaining();
+        PendingWrite write = new PendingWrite(request, state.prepareWrite(type, body), bodyBytes);
         if (owner == null) {
             deferredWrites.add(write);
         } else {
@@ -271,7 +272,7 @@ final class Replica implements RaftHost, AutoCloseable {
 
     private @Nullable String findWriteOverload() {
         EngineOptions options = context.config().options();
-        if ((owner == null ? deferredWrites.size() : owner.getPendingWriteCount()) >= options.maxPendingRequests()) {
+        if ((owner == null ? deferredWrites.size() : owner.getPendingWeight()) >= options.maxPendingRequests()) {
             return "the partition has too many pending writes";
         }
         if (state.getOutboxBytes() > options.maxOutboxBytes()) {

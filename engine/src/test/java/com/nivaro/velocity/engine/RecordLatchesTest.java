@@ -49,18 +49,21 @@ class RecordLatchesTest {
     }
 
     private static PendingWrite createWrite(int... keys) {
-        return new PendingWrite(new Request(ByteWriter::new, 1, 0), new PreparedWrite() {
-            @Override
-            public byte[][] getRecordKeys() {
-                return Arrays.stream(keys)
-                        .mapToObj(key -> new byte[] {(byte) key})
-                        .toArray(byte[][]::new);
-            }
+        return new PendingWrite(
+                new Request(ByteWriter::new, 1, 0),
+                new PreparedWrite() {
+                    @Override
+                    public byte[][] getRecordKeys() {
+                        return Arrays.stream(keys)
+                                .mapToObj(key -> new byte[] {(byte) key})
+                                .toArray(byte[][]::new);
+                    }
 
-            @Override
-            public void writeCommand(byte[][] stored, long timeMillis, ByteWriter entry) {
-                throw new UnsupportedOperationException();
-            }
-        });
+                    @Override
+                    public void writeCommand(byte[][] stored, long timeMillis, ByteWriter entry) {
+                        throw new UnsupportedOperationException();
+                    }
+                },
+                0);
     }
 }

@@ -46,6 +46,6 @@ final class ApplyProgress {
     void restoreCheckpoint(ByteReader metadata) {
         epoch = metadata.readVarLong();
         offset = metadata.readVarLong();
-        logTime = metadata.readLong();
+        logTime = KeyWindows.requireValidTime(metadata.readLong());
     }
 }

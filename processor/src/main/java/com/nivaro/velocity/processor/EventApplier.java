@@ -79,7 +79,8 @@ final class EventApplier {
     /** Adds the window input that ends at {@code end} to its windows, and returns its expiry time. */
     long addInput(byte[] array, int end, WindowOperation key) {
         int keyEnd = key.keyOffset + key.keyLength;
-        long time = reader.wrap(array, keyEnd, end - keyEnd).readVarLong();
+        long time = KeyWindows.requireValidTime(
+                reader.wrap(array, keyEnd, end - keyEnd).readVarLong());
         KeyWindows keyWindows = windows.getWindows(key.windowsIndex);
         keyWindows.loadValues(reader);
         keyWindows.addLoadedValues(key, array, time, progress.getLogTime(), false);

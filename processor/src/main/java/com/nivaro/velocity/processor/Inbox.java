@@ -8,9 +8,6 @@ import com.nivaro.velocity.protocol.PackedText;
 
 /** Makes the delivery of deltas exactly-once: it remembers the last delta that was applied from each source. */
 final class Inbox {
-    /** The highest time that a window store accepts. */
-    private static final long MAX_TIME = (1L << 47) - 1;
-
     private final int partition;
     private final long schemaVersion;
     private final PartitionWindows windows;
@@ -106,14 +103,10 @@ final class Inbox {
         int start = batch.getOffset();
         KeyWindows keyWindows = windows.getWindows(windows.readWindowsIndex(batch));
         int keyBytes = PackedText.validate(batch);
-        long time = batch.readVarLong();
+        long time = KeyWindows.requireValidTime(batch.readVarLong());
         keyWindows.loadValues(batch);
         int keyIndex = keyWindows.getDefinition().index();
-        if (keyIndex == 0
-                || keyBytes > Limits.MAX_KEY_BYTES
-                || time < 0
-                || time > MAX_TIME
-                || batch.getOffset() - start != length) {
+        if (keyIndex == 0 || keyBytes > Limits.MAX_KEY_BYTES || batch.getOffset() - start != length) {
             throw new MalformedDataException("invalid delta with keyIndex=%d, keyBytes=%d, time=%d and length=%d"
                     .formatted(keyIndex, keyBytes, time, length));
         }

@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyWindows implements AutoCloseable {
     static final int INPUT_KIND_BITS = 2;
+
+    /** The highest time that a window store accepts. */
+    private static final long MAX_TIME = (1L << 47) - 1;
 
     private final KeyDefinition key;
     /** Null for a primary key without aggregates. */
@@ -72,6 +76,13 @@ final class KeyWindows implements AutoCloseable {
         totals = new long[2 * columns.size()];
         longestWindowMillis = windows.isEmpty() ? 0 : windows.getLast().windowMillis();
         store = windows.isEmpty() ? null : new WindowStore(windows, hashSeed);
+    }
+
+    static long requireValidTime(long time) {
+        if (time < 0 || time > MAX_TIME) {
+            throw new MalformedDataException("time=%d is outside 0 to %d".formatted(time, MAX_TIME));
+        }
+        return time;
     }
 
     KeyDefinition getDefinition() {

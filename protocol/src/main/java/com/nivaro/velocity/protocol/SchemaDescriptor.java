@@ -60,11 +60,15 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
     /** A stream of events. The first of {@code keys} is the primary key. */
     public record Stream(String name, List<Field> fields, List<Key> keys, List<Decision> decisions) {
         static Stream read(ByteReader reader) {
-            return new Stream(
+            Stream stream = new Stream(
                     reader.readString(),
                     reader.readList(Field::read),
                     reader.readList(Key::read),
                     reader.readList(Decision::read));
+            if (stream.keys.isEmpty() || stream.keys.stream().anyMatch(key -> key.fieldId() >= stream.fields.size())) {
+                throw new MalformedDataException("a key of stream %s is not among its fields".formatted(stream.name));
+            }
+            return stream;
         }
 
         void write(ByteWriter writer) {

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.server;
 
+import static com.nivaro.velocity.server.RawConnection.createClientHello;
+import static com.nivaro.velocity.server.RawConnection.readFrame;
+import static com.nivaro.velocity.server.RawConnection.readResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -188,37 +191,12 @@ final class ConnectionTest {
         }
     }
 
-    private static ByteWriter createClientHello() {
-        ByteWriter writer = new ByteWriter();
-        int prefixOffset = FrameType.HELLO.beginFrame(writer);
-        new Hello(Hello.Role.CLIENT, 0).write(writer);
-        writer.endLengthPrefix(prefixOffset);
-        return writer;
-    }
-
     private static void writeRequest(ByteWriter writer, FrameType type) {
         int prefixOffset = type.beginFrame(writer);
         writer.writeVarLong(1).writeVarLong(0).writeVarLong(1000).endLengthPrefix(prefixOffset);
     }
 
     private static Socket connect(ByteWriter firstBytes) throws IOException {
-        Socket socket = new Socket(InetAddress.getLoopbackAddress(), cluster.getPort(1));
-        socket.setSoTimeout(60_000);
-        socket.setTcpNoDelay(true);
-        socket.getOutputStream().write(firstBytes.toByteArray());
-        return socket;
-    }
-
-    private static ByteReader readFrame(Socket socket) throws IOException {
-        int length = new ByteReader(socket.getInputStream().readNBytes(Integer.BYTES)).readInt();
-        return new ByteReader(socket.getInputStream().readNBytes(length));
-    }
-
-    /** Returns the next response, positioned at its status. */
-    private static ByteReader readResponse(Socket socket) throws IOException {
-        ByteReader frame = readFrame(socket);
-        assertThat(FrameType.read(frame)).isEqualTo(FrameType.RESPONSE);
-        frame.readVarLong();
-        return frame;
+        return RawConnection.openSocket(cluster.getPort(1), firstBytes);
     }
 }

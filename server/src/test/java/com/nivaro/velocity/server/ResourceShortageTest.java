@@ -10,8 +10,12 @@ import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -43,6 +47,46 @@ final class ResourceShortageTest {
                                 .aggregates()
                                 .getLong("count_5m"))
                         .isEqualTo(2);
+            }
+        }
+    }
+
+    @Test
+    void acceptsWritesAgainOnceTheWindowsThatExceededTheBudgetExpire(@TempDir Path directory) throws IOException {
+        long budgetMebibytes = (NativeMemory.getAllocatedBytes() >> 20) + 128;
+        try (InProcessCluster cluster =
+                new InProcessCluster(directory, "memory_budget: %dMiB".formatted(budgetMebibytes))) {
+            // Each window holds its own copy of a key, so windows take far more memory than records.
+            String aggregates = IntStream.range(0, 60)
+                    .mapToObj(index -> "w%d: {function: count, window: %dms}".formatted(index, 3000 + index))
+                    .collect(Collectors.joining(", "));
+            Files.writeString(
+                    directory.resolve("schema.yaml"),
+                    "streams: {%s: {fields: {card: string}, primary_key: card, aggregates: {card: {%s}}}}"
+                            .formatted(STREAM, aggregates));
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                AtomicInteger cardCount = new AtomicInteger();
+                AppendOptions shortTimeout = AppendOptions.DEFAULTS.withTimeout(Duration.ofMillis(100));
+                InProcessCluster.waitUntil("every owner reports the shortage", () -> {
+                    for (int index = 0; index < 200; index++) {
+                        String card = "c".repeat(240) + cardCount.incrementAndGet();
+                        client.appendAsync(STREAM, Event.withId("e").with("card", card), shortTimeout);
+                    }
+                    return isEveryOwnerOverBudget(client);
+                });
+                assertThat(client.read(STREAM, "card", "absent").aggregates().getLong("w0"))
+                        .isZero();
+
+                assertThat(client.append(STREAM, Event.withId("e").with("card", "last"))
+                                .aggregates()
+                                .getLong("w0"))
+                        .isEqualTo(1);
+                // Windows expire by log time, which only writes advance once the shortage is over.
+                InProcessCluster.waitUntil("most of the budget is free again", () -> {
+                    client.append(STREAM, Event.withId("e").with("card", "c" + cardCount.incrementAndGet() % 50));
+                    return NativeMemory.getAllocatedBytes() >> 20 < budgetMebibytes - 64;
+                });
             }
         }
     }

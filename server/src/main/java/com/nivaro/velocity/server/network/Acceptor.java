@@ -24,7 +24,9 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,6 +41,7 @@ public final class Acceptor implements AutoCloseable {
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int BACKLOG = 4096;
     private static final int MAX_CLIENT_COUNT = 65_536;
+    private static final int MAX_HANDSHAKE_COUNT = 1024;
     private static final int MIN_READ_BYTES = 2 << 10;
     private static final int MAX_READ_BYTES = 128 << 10;
 
@@ -53,6 +56,11 @@ public final class Acceptor implements AutoCloseable {
     private final EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"));
     private final int maxClientCount = computeMaxClientCount();
     private final AtomicInteger clientCount = new AtomicInteger();
+    private final int maxHandshakeCount = Math.clamp(maxClientCount / 4, 1, MAX_HANDSHAKE_COUNT);
+
+    /** The connections that have not sent HELLO, oldest first. Confined to {@link #loop}. */
+    private final SequencedSet<Channel> handshakingChannels = new LinkedHashSet<>();
+
     private long nextRefusalLogNanos = System.nanoTime();
 
     /** {@code transferHandler} must not block, and closes the streams when it is done. */
@@ -110,11 +118,17 @@ public final class Acceptor implements AutoCloseable {
         HelloHandler(Channel channel) {
             super(channel, new FrameBuffer(), NodeHello.MAX_FRAME_BYTES);
             timeout = channel.eventLoop().schedule(() -> channel.close(), HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+            // Silent connections must neither use up the log's file descriptors nor keep a new peer out.
+            handshakingChannels.add(channel);
+            if (handshakingChannels.size() > maxHandshakeCount) {
+                handshakingChannels.removeFirst().close();
+            }
         }
 
         @Override
         public void handlerRemoved(ChannelHandlerContext handlerContext) {
             timeout.cancel(false);
+            handshakingChannels.remove(channel);
         }
 
         @Override

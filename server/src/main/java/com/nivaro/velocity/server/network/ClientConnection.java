@@ -8,7 +8,6 @@ import com.nivaro.velocity.protocol.Limits;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,20 +23,22 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private static final int MAX_QUEUED_BYTES = 32 << 20;
 
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
+    private static final int MAX_IDLE_BUFFER_BYTES = 4 << 10;
 
     private final Shard shard;
-    private final List<ClientConnection> dirtyConnections;
+    private final ClientConnections clients;
     private ByteWriter responses = new ByteWriter();
     private boolean dirty;
     private boolean overflowed;
     private boolean paused;
     private long pauseStartNanos;
+    private boolean hasRecentInput;
+    private long reportedBytes;
 
-    /** The connection adds itself to {@code dirtyConnections} when it has responses to flush. */
-    ClientConnection(Channel channel, FrameBuffer frames, Shard shard, List<ClientConnection> dirtyConnections) {
+    ClientConnection(Channel channel, FrameBuffer frames, Shard shard, ClientConnections clients) {
         super(channel, frames, Limits.MAX_REQUEST_FRAME_BYTES);
         this.shard = shard;
-        this.dirtyConnections = dirtyConnections;
+        this.clients = clients;
         channel.config().setWriteBufferWaterMark(PAUSE_LIMITS);
     }
 
@@ -45,12 +46,24 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     public ByteWriter getResponseBuffer() {
         if (!dirty) {
             dirty = true;
-            dirtyConnections.add(this);
+            clients.requestFlush(this);
         } else if (responses.getSize() > MAX_QUEUED_BYTES) {
             overflowed = true;
             responses.clear();
         }
         return responses;
+    }
+
+    @Override
+    public boolean isClosed() {
+        return !channel.isOpen();
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
+        hasRecentInput = true;
+        reportBufferBytes();
+        clients.enforceBufferLimit();
     }
 
     @Override
@@ -78,6 +91,37 @@ final class ClientConnection extends FrameHandler implements ClientSession {
         if (responses.getArray().length > MAX_RETAINED_BUFFER_BYTES) {
             responses = new ByteWriter();
         }
+        reportBufferBytes();
+    }
+
+    long getReportedBytes() {
+        return reportedBytes;
+    }
+
+    /** Shrinks the buffers unless there was input since the previous call. */
+    void shrinkBuffersIfIdle() {
+        if (!hasRecentInput && reportedBytes > MAX_IDLE_BUFFER_BYTES) {
+            shrinkBuffers();
+        }
+        hasRecentInput = false;
+    }
+
+    void shrinkBuffers() {
+        frames.shrinkBuffer();
+        if (responses.isEmpty()) {
+            responses = new ByteWriter();
+        }
+        reportBufferBytes();
+    }
+
+    /** Updates this connection's share of the shard's total, which is 0 once it is closed. */
+    void reportBufferBytes() {
+        long unsentBytes = channel.isWritable()
+                ? PAUSE_LIMITS.high() + 1 - channel.bytesBeforeUnwritable()
+                : PAUSE_LIMITS.low() + channel.bytesBeforeWritable();
+        long bufferBytes = isClosed() ? 0 : frames.getCapacityBytes() + responses.getArray().length + unsentBytes;
+        clients.addBufferBytes(bufferBytes - reportedBytes);
+        reportedBytes = bufferBytes;
     }
 
     boolean isPausedTooLong(long nowNanos) {
@@ -86,7 +130,13 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     void closeSlowClient() {
         LOGGER.warn("closing the connection with {}, which does not read its responses", channel.remoteAddress());
+        closeConnection();
+    }
+
+    void closeConnection() {
         stopReceiving();
         channel.close();
+        responses = new ByteWriter();
+        reportBufferBytes();
     }
 }

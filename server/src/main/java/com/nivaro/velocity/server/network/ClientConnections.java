@@ -8,15 +8,26 @@ import com.nivaro.velocity.protocol.Welcome;
 import com.nivaro.velocity.server.config.NodeConfig;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The clients of one shard. Confined to its thread. */
 final class ClientConnections {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnections.class);
+
+    /** For the unfinished requests and unsent responses of all connections together. */
+    private static final long MAX_BUFFER_BYTES = 64 << 20;
+
+    private static final long TARGET_BUFFER_BYTES = MAX_BUFFER_BYTES * 3 / 4;
+
     private final NetworkContext context;
     private final Set<ClientConnection> connections = new HashSet<>();
     private final List<ClientConnection> dirtyConnections = new ArrayList<>();
+    private long bufferBytes;
 
     ClientConnections(NetworkContext context) {
         this.context = context;
@@ -24,9 +35,12 @@ final class ClientConnections {
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
     ClientConnection addConnection(Channel channel, FrameBuffer frames, Shard shard) {
-        ClientConnection connection = new ClientConnection(channel, frames, shard, dirtyConnections);
+        ClientConnection connection = new ClientConnection(channel, frames, shard, this);
         connections.add(connection);
-        channel.closeFuture().addListener(closed -> connections.remove(connection));
+        channel.closeFuture().addListener(closed -> {
+            connections.remove(connection);
+            connection.reportBufferBytes();
+        });
         NodeConfig config = context.config();
         ByteWriter writer = connection.getResponseBuffer();
         int prefixOffset = FrameType.WELCOME.beginFrame(writer);
@@ -45,6 +59,39 @@ final class ClientConnections {
         return connections.size();
     }
 
+    long getBufferBytes() {
+        return bufferBytes;
+    }
+
+    void addBufferBytes(long byteCount) {
+        bufferBytes += byteCount;
+    }
+
+    void requestFlush(ClientConnection connection) {
+        dirtyConnections.add(connection);
+    }
+
+    /** If the buffers exceed their limit, frees their unused space and then closes the connections that hold most. */
+    void enforceBufferLimit() {
+        if (bufferBytes <= MAX_BUFFER_BYTES) {
+            return;
+        }
+        connections.forEach(ClientConnection::shrinkBuffers);
+        List<ClientConnection> largestFirst = new ArrayList<>(connections);
+        largestFirst.sort(
+                Comparator.comparingLong(ClientConnection::getReportedBytes).reversed());
+        int closedCount = 0;
+        while (bufferBytes > TARGET_BUFFER_BYTES && closedCount < largestFirst.size()) {
+            largestFirst.get(closedCount++).closeConnection();
+        }
+        if (closedCount > 0) {
+            LOGGER.warn(
+                    "closed {} client connections, because unfinished requests and unread responses exceeded {} MiB",
+                    closedCount,
+                    MAX_BUFFER_BYTES >> 20);
+        }
+    }
+
     void announceOwner(PartitionOwner owner) {
         for (ClientConnection connection : connections) {
             ByteWriter writer = connection.getResponseBuffer();
@@ -61,10 +108,13 @@ final class ClientConnections {
             connection.flushResponses();
         }
         dirtyConnections.clear();
+        enforceBufferLimit();
         return flushedCount;
     }
 
-    void closeSlowClients(long nowNanos) {
+    /** Shrinks the buffers of idle clients, and closes slow ones. */
+    void maintainConnections(long nowNanos) {
+        connections.forEach(ClientConnection::shrinkBuffersIfIdle);
         connections.stream()
                 .filter(connection -> connection.isPausedTooLong(nowNanos))
                 .toList()

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into length-prefixed frames. It grows with the bytes received, not with announced lengths. */
 final class FrameBuffer {
-    private final ByteWriter bytes = new ByteWriter();
+    private ByteWriter bytes = new ByteWriter();
     private final ByteReader frame = new ByteReader();
     private int readOffset;
 
@@ -49,6 +49,21 @@ final class FrameBuffer {
     boolean startsWithTlsHandshake() {
         byte[] array = bytes.getArray();
         return bytes.getSize() - readOffset >= 2 && array[readOffset] == 0x16 && array[readOffset + 1] == 0x03;
+    }
+
+    int getCapacityBytes() {
+        return bytes.getArray().length;
+    }
+
+    /** Shrinks the buffer to the bytes that have not been polled, if that halves it. */
+    void shrinkBuffer() {
+        if (bytes.getSize() - readOffset > getCapacityBytes() / 2) {
+            return;
+        }
+        byte[] remaining = takeRemainingBytes();
+        bytes = new ByteWriter(remaining.length).writeBytes(remaining);
+        frame.wrap(bytes.getArray());
+        readOffset = 0;
     }
 
     byte[] takeRemainingBytes() {

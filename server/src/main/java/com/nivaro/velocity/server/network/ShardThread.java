@@ -183,6 +183,7 @@ public final class ShardThread implements ShardHost {
     @Override
     public void addCounters(Map<String, Long> counters) {
         counters.put("client_connection_count", (long) clients.getConnectionCount());
+        counters.put("client_buffer_bytes", clients.getBufferBytes());
         counters.put("loop_iteration_count", iterationCount);
         if (shardIndex == 0) {
             resources.addCounters(counters);
@@ -263,7 +264,7 @@ public final class ShardThread implements ShardHost {
     private void runHousekeeping(Shard runningShard, long nowNanos) {
         nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
         servingUntilNanos = runningShard.isServing() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
-        clients.closeSlowClients(nowNanos);
+        clients.maintainConnections(nowNanos);
         if (nowNanos >= nextCheckpointRequestNanos && log.getPinnedBytes() > resources.getPinnedLogLimitBytes()) {
             nextCheckpointRequestNanos = nowNanos + CHECKPOINT_REQUEST_INTERVAL_NANOS;
             runningShard.requestCheckpoints();

@@ -72,7 +72,7 @@ public final class NodeRecovery {
             state = stored.restoreCheckpoint();
         } catch (DamagedStoreException damage) {
             // The store has recorded the damage, so it opens empty now, and the replica catches up from a peer.
-            LOGGER.error("partition {} has damaged window data", partition, damage);
+            LOGGER.error("partition {} has a damaged checkpoint", partition, damage);
             stored.store().close();
             stored = new StoredPartition(partition, partitionCount, config.schema(), storage.openPartition(partition));
             state = stored.restoreCheckpoint();

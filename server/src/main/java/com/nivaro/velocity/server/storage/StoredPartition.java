@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.storage;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
@@ -24,6 +25,14 @@ public record StoredPartition(int partition, int partitionCount, Schema schema, 
 
     /** Builds the state as of the last checkpoint. Blocks. */
     public RestoredCheckpoint restoreCheckpoint() throws IOException {
+        try {
+            return decodeCheckpoint();
+        } catch (MalformedDataException cause) {
+            throw store.recordMalformedContent(cause);
+        }
+    }
+
+    private RestoredCheckpoint decodeCheckpoint() throws IOException {
         StoredCheckpoint checkpoint = store.getCheckpoint();
         PartitionState state = new PartitionState(
                 schema,
@@ -33,7 +42,7 @@ public record StoredPartition(int partition, int partitionCount, Schema schema, 
                 checkpoint == null ? null : checkpoint.metadata());
         try {
             store.replayWindowChunks(state::replayWindowChunk);
-        } catch (IOException failure) {
+        } catch (IOException | MalformedDataException failure) {
             state.close();
             throw failure;
         }

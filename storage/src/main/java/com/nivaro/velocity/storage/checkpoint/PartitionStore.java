@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.raft.LogPoint;
 import java.io.IOException;
 import java.io.InputStream;
@@ -89,6 +90,13 @@ public final class PartitionStore implements AutoCloseable {
             current.replayWindowChunks(manifest, consumer);
             return true;
         });
+    }
+
+    /** Records that the metadata or a window chunk cannot be decoded, so that the next open resets the partition. */
+    public DamagedStoreException recordMalformedContent(MalformedDataException cause) {
+        var damage = new DamagedStoreException(paths.root() + " has malformed content: " + cause.getMessage(), cause);
+        recordDamage(damage);
+        return damage;
     }
 
     /**

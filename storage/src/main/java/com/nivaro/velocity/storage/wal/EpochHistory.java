@@ -35,7 +35,7 @@ final class EpochHistory {
         if (index >= lastIndex) {
             return index == lastIndex && epoch == lastEpoch;
         }
-        return findEpoch(index) == epoch;
+        return epoch != UNKNOWN_EPOCH && findEpoch(index) == epoch;
     }
 
     void restartAt(long index, long epoch) {

@@ -118,7 +118,9 @@ final class WalRecovery {
         try {
             header = GroupHeader.read(
                     window.readRange(channel, offset, GroupHeader.BYTES, READ_AHEAD_BYTES), segment.salt());
-            if (header == null || offset + GroupHeader.BYTES + header.bodyBytes() > segment.sizeBytes()) {
+            if (header == null
+                    || header.bodyBytes() < 0
+                    || offset + GroupHeader.BYTES + header.bodyBytes() > segment.sizeBytes()) {
                 return 0;
             }
             body = window.readRange(channel, offset + GroupHeader.BYTES, header.bodyBytes(), READ_AHEAD_BYTES);

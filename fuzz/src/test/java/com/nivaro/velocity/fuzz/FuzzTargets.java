@@ -1,0 +1,81 @@
+package com.nivaro.velocity.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.ResponseTarget;
+import com.nivaro.velocity.client.TokenTarget;
+import com.nivaro.velocity.processor.CheckpointMetadataTarget;
+import com.nivaro.velocity.processor.WindowChunkTarget;
+import com.nivaro.velocity.server.network.HelloTarget;
+import com.nivaro.velocity.simulator.cluster.ClientRequestTarget;
+import com.nivaro.velocity.simulator.cluster.PeerFrameTarget;
+import com.nivaro.velocity.storage.checkpoint.CheckpointTransferTarget;
+import com.nivaro.velocity.storage.checkpoint.ManifestTarget;
+import com.nivaro.velocity.storage.wal.WalRecoveryTarget;
+import com.sun.management.ThreadMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The list of targets, and the entry points that Jazzer calls. */
+public final class FuzzTargets {
+    static final List<String> NAMES = List.of(
+            "CheckpointMetadata",
+            "CheckpointTransfer",
+            "ClientRequest",
+            "Hello",
+            "Manifest",
+            "PeerFrame",
+            "Response",
+            "Token",
+            "WalRecovery",
+            "WindowChunk");
+
+    private static final long MAX_ALLOCATED_BYTES = 64 << 20;
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+
+    private static FuzzTarget fuzzedTarget;
+
+    private FuzzTargets() {}
+
+    /** {@code arguments} are the target's name and its corpus directory, to which the seeds are added. */
+    public static void fuzzerInitialize(String[] arguments) throws IOException {
+        Path corpusDirectory = Path.of(arguments[1]);
+        fuzzedTarget = createTarget(arguments[0], Files.createDirectories(corpusDirectory.resolveSibling("files")));
+        List<byte[]> seeds = fuzzedTarget.createSeeds();
+        for (int index = 0; index < seeds.size(); index++) {
+            Files.write(corpusDirectory.resolve("seed-" + index), seeds.get(index));
+        }
+        fuzzedTarget.runInput(seeds.getFirst());
+    }
+
+    public static void fuzzerTestOneInput(byte[] input) throws IOException {
+        runWithAllocationLimit(fuzzedTarget, input);
+    }
+
+    static FuzzTarget createTarget(String name, Path directory) throws IOException {
+        return switch (name) {
+            case "CheckpointMetadata" -> new CheckpointMetadataTarget();
+            case "CheckpointTransfer" -> new CheckpointTransferTarget(directory);
+            case "ClientRequest" -> new ClientRequestTarget();
+            case "Hello" -> new HelloTarget(directory);
+            case "Manifest" -> new ManifestTarget(directory);
+            case "PeerFrame" -> new PeerFrameTarget();
+            case "Response" -> new ResponseTarget();
+            case "Token" -> new TokenTarget();
+            case "WalRecovery" -> new WalRecoveryTarget(directory);
+            case "WindowChunk" -> new WindowChunkTarget();
+            default -> throw new IllegalArgumentException("unknown target '%s'; expected %s".formatted(name, NAMES));
+        };
+    }
+
+    static void runWithAllocationLimit(FuzzTarget target, byte[] input) throws IOException {
+        long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+        target.runInput(input);
+        assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
+                .as("bytes allocated for one input")
+                .isLessThan(MAX_ALLOCATED_BYTES);
+    }
+}

@@ -1,0 +1,45 @@
+package com.nivaro.velocity.server;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Hello;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+
+/** The binary protocol on a blocking socket, for tests that misbehave in ways that the Java client cannot. */
+final class RawConnection {
+    private RawConnection() {}
+
+    static ByteWriter createClientHello() {
+        ByteWriter writer = new ByteWriter();
+        int prefixOffset = FrameType.HELLO.beginFrame(writer);
+        new Hello(Hello.Role.CLIENT, 0).write(writer);
+        writer.endLengthPrefix(prefixOffset);
+        return writer;
+    }
+
+    static Socket openSocket(int port, ByteWriter firstBytes) throws IOException {
+        Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
+        socket.setSoTimeout(60_000);
+        socket.setTcpNoDelay(true);
+        socket.getOutputStream().write(firstBytes.toByteArray());
+        return socket;
+    }
+
+    static ByteReader readFrame(Socket socket) throws IOException {
+        int length = new ByteReader(socket.getInputStream().readNBytes(Integer.BYTES)).readInt();
+        return new ByteReader(socket.getInputStream().readNBytes(length));
+    }
+
+    /** Returns the next response, positioned at its status. */
+    static ByteReader readResponse(Socket socket) throws IOException {
+        ByteReader frame = readFrame(socket);
+        while (FrameType.read(frame) == FrameType.OWNER_CHANGED) {
+            frame = readFrame(socket);
+        }
+        frame.readVarLong();
+        return frame;
+    }
+}

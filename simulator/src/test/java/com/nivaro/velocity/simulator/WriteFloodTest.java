@@ -1,0 +1,41 @@
+package com.nivaro.velocity.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.engine.EngineOptions;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.raft.RaftOptions;
+import com.nivaro.velocity.simulator.cluster.ClusterSettings;
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.Response;
+import com.nivaro.velocity.simulator.history.Response.Appended;
+import com.nivaro.velocity.simulator.history.Response.Refusal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+class WriteFloodTest {
+    @Test
+    void refusesWritesBeyondThePendingLimitBeforeAnyIsCommittedAndWithoutEffect() {
+        ClusterSettings settings =
+                new ClusterSettings(1, 1, 0, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS.withMaxPendingRequests(20));
+        try (Simulation simulation = new Simulation(settings, new SplittableRandom(1))) {
+            simulation.cluster.getNodes().forEach(SimulatedNode::start);
+            simulation.waitUntil("every node serves", simulation.cluster::isServing);
+            simulation.cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncNanos(10_000_000));
+            List<Response> responses = new ArrayList<>();
+            for (int index = 0; index < 100; index++) {
+                simulation.clients.sendAttempt(
+                        simulation.workload.createCharge("card", "merchant", 1), 1, 1000, responses::add);
+            }
+            simulation.waitUntil("every write is answered", () -> responses.size() == 100);
+
+            assertThat(responses.subList(0, 80))
+                    .allMatch(
+                            response -> response instanceof Refusal refusal && refusal.code() == ErrorCode.OVERLOADED);
+            assertThat(responses.subList(80, 100)).hasOnlyElementsOfType(Appended.class);
+            simulation.auditHistory(false);
+        }
+    }
+}
