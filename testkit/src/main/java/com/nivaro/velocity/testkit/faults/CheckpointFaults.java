@@ -30,7 +30,7 @@ final class CheckpointFaults {
         return Injection.createMiss("no checkpoint was seen in progress");
     }
 
-    /** Wipes the target's disk, and kills it or a sender while it receives a checkpoint. */
+    /** Wipes the target's disk, and kills it or another node while it receives a checkpoint. */
     static Injection killDuringTransfer(FaultTarget target) {
         NodeSupervisor supervisor = target.supervisor();
         LocalNode victim = target.random().nextBoolean()
@@ -53,7 +53,7 @@ final class CheckpointFaults {
         return Injection.createHit("wiped%s; killed %s"
                 .formatted(
                         restartsPeers ? " during a kill of all nodes" : "",
-                        victim.id() == target.getNodeId() ? "the receiver" : "its peer, node " + victim.id()));
+                        victim.id() == target.getNodeId() ? "the receiver" : "node " + victim.id()));
     }
 
     /** Kills {@code victim} at an instant when the target has a state file that matches {@code pattern}. */

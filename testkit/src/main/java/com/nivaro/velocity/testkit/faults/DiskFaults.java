@@ -102,6 +102,8 @@ final class DiskFaults {
         boolean isFound = supervisor.superviseUntil(DETECTION_TIMEOUT, () -> !Files.exists(file));
         if (!isFound) {
             flipBits(channel, bitIndexes);
+            // Damage that a compaction has read is reported only by the next checkpoint.
+            target.probe().writeCheckpoint();
         }
         return "%d bits, %s".formatted(bitIndexes.length, isFound ? "file replaced" : "never read and undone");
     }
