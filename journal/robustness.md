@@ -36,7 +36,8 @@ measured, and each checkpoint still writes the whole backlog.
 ## Fuzzing
 
 Each target ran for 1 to 3 minutes in total. The simulator-based ones build a cluster per input, so that a finding reproduces,
-and reached only 300 to 900 inputs a second; the plain decoders reached 7,000 to 90,000, and those that sync files 400 to 800.
+and reached only 40 to 900 inputs a second, like those that sync files; the plain decoders reached up to 90,000. `ClientRequest`
+has seen about 21,000 inputs, which is shallow.
 
 | Target | Finding | Fix |
 |---|---|---|
