@@ -23,6 +23,8 @@ final class DelayLine {
     private static final int PR_SET_TIMERSLACK = 29;
     private static final short POLLIN = 1;
     private static final long MAX_WAIT_NANOS = 500_000_000;
+    private static final int LOADED_PACKET_COUNT = 8;
+    private static final long LOADED_SLEEP_NANOS = 60_000;
 
     private final int sourceDescriptor;
     private final int[] descriptorsByZoneNumber;
@@ -60,12 +62,18 @@ final class DelayLine {
         int offset = regularQueue.reserveTail();
         isBusy |= offset >= 0 && receivePacket(offset, nowNanos);
         if (!isBusy) {
-            long waitNanos =
-                    Math.min(regularQueue.getRemainingNanos(nowNanos), extraDelayQueue.getRemainingNanos(nowNanos));
-            pollTimeout.set(JAVA_LONG, Long.BYTES, Math.min(waitNanos, MAX_WAIT_NANOS));
-            // While the queue is full, packets wait in the device's queue.
-            Libc.ppoll(pollDescriptor.address(), offset >= 0 ? 1 : 0, pollTimeout.address());
+            waitForWork(nowNanos, offset >= 0);
         }
+    }
+
+    private void waitForWork(long nowNanos, boolean canReceive) {
+        long waitNanos =
+                Math.min(regularQueue.getRemainingNanos(nowNanos), extraDelayQueue.getRemainingNanos(nowNanos));
+        // Under load, a wake-up per packet costs more than forwarding it, so the thread sleeps for a fixed interval.
+        boolean isLoaded = regularQueue.getPacketCount() >= LOADED_PACKET_COUNT;
+        pollTimeout.set(JAVA_LONG, Long.BYTES, isLoaded ? LOADED_SLEEP_NANOS : Math.min(waitNanos, MAX_WAIT_NANOS));
+        // While the queue is full, packets wait in the device's queue.
+        Libc.ppoll(pollDescriptor.address(), canReceive && !isLoaded ? 1 : 0, pollTimeout.address());
     }
 
     private static boolean sendDuePacket(PacketQueue queue, long nowNanos) {

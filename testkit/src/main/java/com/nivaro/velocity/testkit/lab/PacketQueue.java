@@ -59,6 +59,10 @@ final class PacketQueue {
         return packetCount == 0 ? Long.MAX_VALUE : deadlineNanos[headIndex] - nowNanos;
     }
 
+    int getPacketCount() {
+        return packetCount;
+    }
+
     int getHeadOffset() {
         return offsets[headIndex];
     }
