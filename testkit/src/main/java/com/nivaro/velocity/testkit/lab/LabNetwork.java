@@ -20,6 +20,8 @@ record LabNetwork(LabTopology topology) {
             "tcp_rmem", TCP_BUFFER_BYTES,
             "tcp_wmem", TCP_BUFFER_BYTES,
             "tcp_slow_start_after_idle", "0",
+            // BBR paces bursts and drains its window every 10 s. Reno is in every kernel, and the links lose nothing.
+            "tcp_congestion_control", "reno",
             "ip_forward", "1",
             "conf/all/route_localnet", "1",
             "conf/all/rp_filter", "0",
