@@ -6,6 +6,7 @@ import com.nivaro.velocity.testkit.cluster.ClusterSettings;
 import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
+import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.load.LoadOptions;
 import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
@@ -86,11 +87,12 @@ final class BenchmarkCommand implements Callable<Integer> {
         try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory);
                 IdlePoller _ = pollsIdleCpus ? new IdlePoller(allCpus) : null) {
             LocalCluster cluster = temporaryCluster.startCluster(resolveSettings(allCpus));
-            cluster.getRemainingCpus().pinCurrentProcess();
+            ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
+            toolCpus.clients().pinCurrentProcess();
             setup = describeCluster(cluster.getState().plan(), allCpus) + "; " + temporaryCluster.describeNetwork();
             System.out.println(setup);
             for (Workload workload : workloads) {
-                results.add(runWorkload(cluster, workload));
+                results.add(runWorkload(cluster, workload, toolCpus.senders()));
             }
         }
         System.out.printf("%n%s%n", setup);
@@ -123,10 +125,10 @@ final class BenchmarkCommand implements Callable<Integer> {
                         pollsIdleCpus ? ", idle polling" : "");
     }
 
-    private static Result runWorkload(LocalCluster cluster, Workload workload) throws InterruptedException {
+    private static Result runWorkload(LocalCluster cluster, Workload workload, CpuSet senderCpus) throws InterruptedException {
         System.out.printf("%nOffering %.0f authorizations/s%n", workload.rate());
         ResourceMonitor monitor = new ResourceMonitor(cluster, workload.rate());
-        LoadOptions options = cluster.createLoadOptions(System.out);
+        LoadOptions options = cluster.createLoadOptions(System.out).withSenderCpus(senderCpus);
         try (LoadRun run = LoadRun.start(workload, options)) {
             run.awaitMeasurementStart();
             monitor.recordSamples(workload.duration());

@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Routes, retries, hedges and completes requests. Confined to the I/O thread. */
 final class Dispatcher {
     private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long HEDGE_DELAY_NANOS = 6 * MILLISECOND;
     private static final long MIN_MARGIN_NANOS = 3 * MILLISECOND;
     private static final long MAX_MARGIN_NANOS = 100 * MILLISECOND;
     private static final Backoff RETRY_BACKOFF = new Backoff(2, 100);
@@ -176,7 +175,7 @@ final class Dispatcher {
         sendAttempt(request, index, nowNanos);
         schedule(
                 request,
-                request.pendingMask == ALL_REPLICAS_MASK ? request.deadlineNanos : nowNanos + HEDGE_DELAY_NANOS);
+                request.pendingMask == ALL_REPLICAS_MASK ? request.deadlineNanos : nowNanos + PartitionRoute.getHedgeDelayNanos(request.readClass));
     }
 
     private void dispatchOperatorRequest(Request<?> request, long nowNanos) {

@@ -7,6 +7,9 @@ import java.util.concurrent.TimeUnit;
 
 /** Chooses among the replicas of one partition, identified by their index. Confined to the I/O thread. */
 final class PartitionRoute {
+    private static final int BOUNDED_STALE = 1;
+    private static final int MIN_POSITION = 2;
+    private static final int SECONDARY_KEY = 4;
     private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int READ_CLASS_COUNT = 8;
     private static final int REPLICA_COUNT = ClusterLayout.ZONE_COUNT;
@@ -31,7 +34,16 @@ final class PartitionRoute {
 
     /** Groups reads by what they wait for: a replica that is too slow for one class can still serve another. */
     static int getReadClass(boolean boundedStale, boolean hasMinPosition, boolean secondaryKey) {
-        return (boundedStale ? 1 : 0) | (hasMinPosition ? 2 : 0) | (secondaryKey ? 4 : 0);
+        return (boundedStale ? BOUNDED_STALE : 0) | (hasMinPosition ? MIN_POSITION : 0) | (secondaryKey ? SECONDARY_KEY : 0);
+    }
+
+    /** Returns a time that a healthy replica rarely needs. A secondary key may wait for a second commit and proofs. */
+    static long getHedgeDelayNanos(int readClass) {
+        boolean isSecondary = (readClass & SECONDARY_KEY) != 0;
+        if (isSecondary && (readClass & BOUNDED_STALE) == 0) {
+            return TimeUnit.MILLISECONDS.toNanos(25);
+        }
+        return TimeUnit.MILLISECONDS.toNanos(isSecondary && (readClass & MIN_POSITION) != 0 ? 10 : 8);
     }
 
     int findIndex(int nodeId) {

@@ -9,7 +9,7 @@ import java.util.concurrent.TimeUnit;
 /** Forwards an owner's committed deltas to the owners of their partitions, and trims those that are committed there. */
 final class DeltaSender {
     /** Deltas wait for at most this long under load, so that one message carries several. */
-    private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);

@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * round's number is the monotonic instant at which it started.
  */
 final class SourceProofRounds {
-    private static final long REQUESTED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+    private static final long REQUESTED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long BACKGROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private final ClusterLayout layout;

@@ -19,6 +19,7 @@ import com.nivaro.velocity.server.storage.ReplicaStorage;
 import com.nivaro.velocity.server.storage.StorageThreads;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.server.threads.ThreadPinner;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
@@ -190,6 +191,9 @@ public final class Node implements AutoCloseable {
         repeatTask.accept(monitor::updateShortage, FAST_TASK_INTERVAL);
         repeatTask.accept(monitor::refillPageReserve, FAST_TASK_INTERVAL);
         repeatTask.accept(monitor::measureStateDirectory, SLOW_TASK_INTERVAL);
+        if (config.pinsThreads()) {
+            repeatTask.accept(new ThreadPinner(config.shardCount())::pinThreads, SLOW_TASK_INTERVAL);
+        }
     }
 
     private void handOverPartitions() {

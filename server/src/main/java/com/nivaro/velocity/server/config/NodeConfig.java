@@ -29,6 +29,7 @@ public record NodeConfig(
         InetSocketAddress httpAddress,
         @Nullable TlsFiles tlsFiles,
         int shardCount,
+        boolean pinsThreads,
         long memoryBudgetBytes,
         long walSizeLimitBytes,
         long clockOffsetMillis) {
@@ -47,6 +48,7 @@ public record NodeConfig(
             "tls",
             "allow_plaintext",
             "shard_count",
+            "pin_threads",
             "memory_budget",
             "wal_size_limit",
             "clock_offset");
@@ -81,6 +83,10 @@ public record NodeConfig(
                 root.hasKey("shard_count")
                         ? root.getInt("shard_count", 1, MAX_SHARD_COUNT)
                         : computeDefaultShardCount(layout, nodeId),
+                // Keeps the scheduler from queueing a shard or the log writer behind another thread for milliseconds.
+                // Off by default: nodes that share CPUs would all choose the same ones. Turn on when the node has its
+                // CPUs to itself. Measurements: journal/thread-placement.md.
+                root.hasKey("pin_threads") && root.getBoolean("pin_threads"),
                 root.hasKey("memory_budget") ? root.getSizeBytes("memory_budget") : computeDefaultMemoryBudget(),
                 root.hasKey("wal_size_limit")
                         ? root.getSizeBytes("wal_size_limit")
@@ -145,10 +151,10 @@ public record NodeConfig(
         }
     }
 
-    /** Leaves a quarter of the CPUs to the log, lookups, checkpoints and the collector, and no shard empty. */
+    /** Leaves two fifths of the CPUs to the log, lookups, checkpoints and the collector, and no shard empty. */
     private static int computeDefaultShardCount(ClusterLayout layout, int nodeId) {
         int usableCount = Math.ceilDiv(layout.getPartitions(nodeId, 0, 1).size(), ClusterLayout.ZONE_COUNT);
-        int cpuShare = Runtime.getRuntime().availableProcessors() * 3 / 4;
+        int cpuShare = Runtime.getRuntime().availableProcessors() * 3 / 5;
         return Math.clamp(Math.min(cpuShare, usableCount), 1, MAX_DEFAULT_SHARD_COUNT);
     }
 

@@ -42,8 +42,11 @@ public final class NodeThreads {
 
     /** Returns a pool that rejects tasks beyond {@code queueCapacity}. */
     public static ExecutorService createPool(ThreadFactory factory, int threadCount, int queueCapacity) {
-        return new ThreadPoolExecutor(
+        ThreadPoolExecutor pool = new ThreadPoolExecutor(
                 threadCount, threadCount, 0, TimeUnit.SECONDS, new LinkedBlockingQueue<>(queueCapacity), factory);
+        // A thread that a shard started on demand would delay that shard, and inherit its CPU.
+        pool.prestartAllCoreThreads();
+        return pool;
     }
 
     /** The JVM ignores Java priorities on Linux, where a nice value belongs to one thread. */

@@ -84,6 +84,7 @@ record ClusterFiles(Path directory) {
                     .put("schema", "../" + SCHEMA_FILE_NAME)
                     .put("partition_count", state.plan().partitionCount())
                     .put("shard_count", state.plan().shardCount())
+                    .put("pin_threads", state.plan().pinsThreads())
                     .put("http_address", URI.create(node.httpUrl()).getAuthority());
             config.remove("tls");
             if (state.plan().usesTls()) {

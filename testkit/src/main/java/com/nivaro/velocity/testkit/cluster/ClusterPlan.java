@@ -49,10 +49,10 @@ public record ClusterPlan(
     static ClusterPlan createPlan(ClusterSettings settings) {
         int nodeCount = requireNonNullElse(settings.nodeCount(), ClusterLayout.ZONE_COUNT);
         int cpusPerNode = requireNonNullElse(settings.cpusPerNode(), 0);
-        // A pinned node leaves a quarter of its CPUs to I/O threads and the collector. Others share the machine.
+        // A pinned node leaves two fifths of its CPUs to I/O threads and the collector. Others share the machine.
         int defaultShardCount = cpusPerNode > 0
-                ? cpusPerNode * 3 / 4
-                : Math.min(6, Runtime.getRuntime().availableProcessors() / 5);
+                ? cpusPerNode * 3 / 5
+                : Math.min(4, Runtime.getRuntime().availableProcessors() / 5);
         int shardCount = requireNonNullElse(settings.shardCount(), Math.clamp(defaultShardCount, 1, MAX_SHARD_COUNT));
         return new ClusterPlan(
                 UUID.randomUUID(),
@@ -81,6 +81,11 @@ public record ClusterPlan(
                 partitionCount,
                 settings.zoneRoundTrip() == null ? zoneRoundTripMicros : convertToMicros(settings.zoneRoundTrip()),
                 requireNonNullElse(settings.usesTls(), usesTls));
+    }
+
+    /** Returns whether each node has enough CPUs of its own for {@code pin_threads}. */
+    boolean pinsThreads() {
+        return cpusPerNode >= shardCount + 2;
     }
 
     CpuSet getNodeCpus(int nodeId, CpuSet allowedCpus) {

@@ -25,8 +25,12 @@ public record Installation(Path homeDirectory, String nodeMainClass) {
         return homeDirectory.resolve("examples/payments.yaml");
     }
 
-    List<String> createNodeCommand(Path configFile) {
+    List<String> createNodeCommand(Path configFile, boolean hasOwnCpus) {
         List<String> jvmOptions = new ArrayList<>(List.of("@" + homeDirectory.resolve("config/node-jvm.options")));
+        if (!hasOwnCpus) {
+            // Nodes that share a machine start faster, and leave it more memory, with a heap that grows on demand.
+            jvmOptions.addAll(List.of("-Xms512m", "-XX:-AlwaysPreTouch"));
+        }
         Stream.of(System.getenv().getOrDefault("VELOCITY_NODE_JAVA_OPTIONS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(jvmOptions::add);

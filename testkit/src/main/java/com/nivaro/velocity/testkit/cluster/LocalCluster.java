@@ -262,7 +262,7 @@ public final class LocalCluster {
         if (plan.zoneRoundTripMicros() != null) {
             LabOptions options = LabOptions.createDefaults(
                     Duration.ofNanos(plan.zoneRoundTripMicros() * 1000),
-                    plan.getRemainingCpus(CpuSet.getAllowedCpus()));
+                    ToolCpus.divideCpus(plan.getRemainingCpus(CpuSet.getAllowedCpus())).delayLine());
             state = ClusterState.createState(files.directory(), plan, ZoneLab.startLab(files.directory(), options));
         }
         files.writeState(state);
@@ -279,7 +279,7 @@ public final class LocalCluster {
         if (state.lab() != null) {
             command.addAll(state.lab().getNodeCommandPrefix(node.zone()));
         }
-        command.addAll(installation.createNodeCommand(node.getConfigFile()));
+        command.addAll(installation.createNodeCommand(node.getConfigFile(), state.plan().cpusPerNode() > 0));
         logOffsetsByNodeId.put(nodeId, node.getLogFile().toFile().length());
         files.writeState(state.withPid(nodeId, DetachedProcess.startProcess(command, node.getLogFile())));
     }

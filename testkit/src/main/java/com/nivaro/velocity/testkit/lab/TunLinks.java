@@ -2,6 +2,7 @@ package com.nivaro.velocity.testkit.lab;
 
 import static com.nivaro.velocity.testkit.lab.LabTopology.ZONES;
 
+import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.os.Libc;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -31,10 +32,15 @@ record TunLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLinks
         }
         ReplicationDelay replicationDelay = new ReplicationDelay(topology.getReplicationDelayFile());
         replicationDelay.setDelay(0, Duration.ZERO);
+        CpuSet allowedCpus = CpuSet.getAllowedCpus();
+        CpuSet dedicatedCpus = allowedCpus.getCount() == ZONES.size() ? allowedCpus : CpuSet.UNPINNED;
         for (String zone : ZONES) {
             DelayLine delayLine = new DelayLine(
                     LabTopology.getZoneNumber(zone), descriptorsByZoneNumber, oneWayDelay, replicationDelay);
-            Thread.ofPlatform().name("delay-line-" + zone).daemon().start(delayLine::forwardPackets);
+            Thread.ofPlatform().name("delay-line-" + zone).daemon().start(() -> {
+                dedicatedCpus.pinCurrentThread(ZONES.indexOf(zone));
+                delayLine.forwardPackets();
+            });
         }
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.client.ClientTls;
+import com.nivaro.velocity.testkit.os.CpuSet;
 import java.io.PrintStream;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
@@ -14,9 +15,23 @@ import org.jspecify.annotations.Nullable;
  * @param threadFactoryByZone creates the threads of each client zone; if empty, every zone of the cluster gets clients
  *     on ordinary threads
  * @param progress receives one line per second
+ * @param senderCpus each sender thread is pinned to one of them
  */
 public record LoadOptions(
         String servers,
         @Nullable ClientTls tls,
         Map<String, ThreadFactory> threadFactoryByZone,
-        PrintStream progress) {}
+        PrintStream progress,
+        CpuSet senderCpus) {
+    public LoadOptions(
+            String servers,
+            @Nullable ClientTls tls,
+            Map<String, ThreadFactory> threadFactoryByZone,
+            PrintStream progress) {
+        this(servers, tls, threadFactoryByZone, progress, CpuSet.UNPINNED);
+    }
+
+    public LoadOptions withSenderCpus(CpuSet cpus) {
+        return new LoadOptions(servers, tls, threadFactoryByZone, progress, cpus);
+    }
+}

@@ -72,8 +72,13 @@ public final class LoadRun implements AutoCloseable {
         SplittableRandom random = new SplittableRandom(workload.seed());
         for (int index = 0; index < senderCount; index++) {
             Sender sender = new Sender(context, dispatcher, chargesBySender, index, random.split());
+            int senderIndex = index;
             ThreadFactory zoneThreadFactory = dispatcher.clients().getThreadFactory(index % zoneCount);
-            startThread(zoneThreadFactory, "load-sender-" + index, new FutureTask<>(sender, true));
+            startThread(zoneThreadFactory, "load-sender-" + index, new FutureTask<>(() -> {
+                options.senderCpus().pinCurrentThread(senderIndex);
+                sender.run();
+                return true;
+            }));
         }
         senderThreads.addAll(threads);
         List<Future<?>> senders = List.copyOf(tasks);

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.testkit.os;
 
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -40,6 +43,21 @@ public record CpuSet(List<Integer> cpus) {
     /** Returns the prefix that makes a command run on these CPUs. */
     public List<String> getCommandPrefix() {
         return cpus.isEmpty() ? List.of() : List.of("taskset", "--cpu-list", formatList());
+    }
+
+    /** Pins the calling thread to the CPU at {@code index}, modulo their number. Does nothing if the set is empty. */
+    public void pinCurrentThread(int index) {
+        if (cpus.isEmpty()) {
+            return;
+        }
+        int cpu = cpus.get(index % cpus.size());
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment mask = arena.allocate(ValueLayout.JAVA_LONG, cpu / Long.SIZE + 1);
+            mask.setAtIndex(ValueLayout.JAVA_LONG, cpu / Long.SIZE, 1L << (cpu % Long.SIZE));
+            if (Libc.setAffinity(mask) != 0) {
+                throw new IllegalStateException("cannot pin a thread to cpu=" + cpu);
+            }
+        }
     }
 
     /** Pins every thread of this process, and thereby those that it starts later. */

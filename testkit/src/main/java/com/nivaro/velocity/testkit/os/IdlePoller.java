@@ -54,13 +54,7 @@ public final class IdlePoller implements AutoCloseable {
     // Yielding ends the time slice at once for a thread of another session that wakes up.
     @SuppressWarnings("ThreadPriorityCheck")
     private static void pollCpu(int cpu) {
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment mask = arena.allocate(ValueLayout.JAVA_LONG, cpu / Long.SIZE + 1);
-            mask.setAtIndex(ValueLayout.JAVA_LONG, cpu / Long.SIZE, 1L << (cpu % Long.SIZE));
-            if (Libc.setAffinity(mask) != 0) {
-                throw new IllegalStateException("cannot pin a thread to cpu=" + cpu);
-            }
-        }
+        new CpuSet(List.of(cpu)).pinCurrentThread(0);
         while (true) {
             Thread.yield();
         }
