@@ -125,7 +125,8 @@ final class BenchmarkCommand implements Callable<Integer> {
                         pollsIdleCpus ? ", idle polling" : "");
     }
 
-    private static Result runWorkload(LocalCluster cluster, Workload workload, CpuSet senderCpus) throws InterruptedException {
+    private static Result runWorkload(LocalCluster cluster, Workload workload, CpuSet senderCpus)
+            throws InterruptedException {
         System.out.printf("%nOffering %.0f authorizations/s%n", workload.rate());
         ResourceMonitor monitor = new ResourceMonitor(cluster, workload.rate());
         LoadOptions options = cluster.createLoadOptions(System.out).withSenderCpus(senderCpus);

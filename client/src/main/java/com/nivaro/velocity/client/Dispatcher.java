@@ -175,7 +175,9 @@ final class Dispatcher {
         sendAttempt(request, index, nowNanos);
         schedule(
                 request,
-                request.pendingMask == ALL_REPLICAS_MASK ? request.deadlineNanos : nowNanos + PartitionRoute.getHedgeDelayNanos(request.readClass));
+                request.pendingMask == ALL_REPLICAS_MASK
+                        ? request.deadlineNanos
+                        : nowNanos + PartitionRoute.getHedgeDelayNanos(request.readClass));
     }
 
     private void dispatchOperatorRequest(Request<?> request, long nowNanos) {

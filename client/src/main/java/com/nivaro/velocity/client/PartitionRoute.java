@@ -34,7 +34,9 @@ final class PartitionRoute {
 
     /** Groups reads by what they wait for: a replica that is too slow for one class can still serve another. */
     static int getReadClass(boolean boundedStale, boolean hasMinPosition, boolean secondaryKey) {
-        return (boundedStale ? BOUNDED_STALE : 0) | (hasMinPosition ? MIN_POSITION : 0) | (secondaryKey ? SECONDARY_KEY : 0);
+        return (boundedStale ? BOUNDED_STALE : 0)
+                | (hasMinPosition ? MIN_POSITION : 0)
+                | (secondaryKey ? SECONDARY_KEY : 0);
     }
 
     /** Returns a time that a healthy replica rarely needs. A secondary key may wait for a second commit and proofs. */

@@ -17,8 +17,12 @@ final class PendingWrite {
     /** The current value of each of {@link #keys}, complete once the lookup has finished. */
     final byte[] @Nullable [] stored;
 
-    PendingWrite(Request request, PreparedWrite prepared, int bodyBytes) {
+    /** Whether a stored record is expected, as for a decision on an old event, so that its lookup reads the disk. */
+    final boolean expectsRecord;
+
+    PendingWrite(Request request, PreparedWrite prepared, int bodyBytes, boolean expectsRecord) {
         weight = 1 + bodyBytes / BYTES_PER_WEIGHT;
+        this.expectsRecord = expectsRecord;
         this.request = request;
         this.prepared = prepared;
         byte[][] recordKeys = prepared.getRecordKeys();

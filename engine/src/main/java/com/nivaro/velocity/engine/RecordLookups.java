@@ -3,7 +3,9 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.processor.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -17,10 +19,10 @@ final class RecordLookups {
 
     private final PartitionState state;
     private final PartitionStorage storage;
-    private final List<List<PendingWrite>> runningBatches = new ArrayList<>();
+    private final Set<PendingWrite> runningWrites = new LinkedHashSet<>();
     private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
     private List<PendingWrite> queuedWrites = new ArrayList<>();
-    private List<byte[]> queuedKeys = new ArrayList<>();
+    private int runningBatchCount;
     private long lastStartNanos;
 
     RecordLookups(PartitionState state, PartitionStorage storage) {
@@ -41,31 +43,26 @@ final class RecordLookups {
         }
         if (!needsStorage) {
             completed.add(write);
-            return;
-        }
-        queuedWrites.add(write);
-        for (int index = 0; index < write.keys.length; index++) {
-            if (write.stored[index] == null) {
-                queuedKeys.add(write.keys[index].bytes);
-            }
+        } else if (write.expectsRecord) {
+            // Read apart from the others, so that no authorization waits for a months-old charge.
+            readRecords(List.of(write), () -> {});
+        } else {
+            queuedWrites.add(write);
         }
     }
 
     /** Starts a batch if one is due, and returns the next deadline. */
     long poll(long nowNanos) {
-        if (queuedWrites.isEmpty() || runningBatches.size() == MAX_RUNNING_BATCHES) {
+        if (queuedWrites.isEmpty() || runningBatchCount == MAX_RUNNING_BATCHES) {
             return Shard.NO_DEADLINE;
         }
-        if (!runningBatches.isEmpty() && nowNanos < lastStartNanos + SLOW_BATCH_NANOS) {
+        if (runningBatchCount > 0 && nowNanos < lastStartNanos + SLOW_BATCH_NANOS) {
             return lastStartNanos + SLOW_BATCH_NANOS;
         }
-        List<PendingWrite> batch = queuedWrites;
-        List<byte[]> keys = queuedKeys;
-        queuedWrites = new ArrayList<>(batch.size());
-        queuedKeys = new ArrayList<>(keys.size());
-        runningBatches.add(batch);
+        runningBatchCount++;
         lastStartNanos = nowNanos;
-        storage.readRecords(keys, values -> completeBatch(batch, values));
+        readRecords(queuedWrites, () -> runningBatchCount--);
+        queuedWrites = new ArrayList<>();
         return Shard.NO_DEADLINE;
     }
 
@@ -81,12 +78,27 @@ final class RecordLookups {
 
     void forEachWrite(Consumer<PendingWrite> action) {
         completed.forEach(action);
-        runningBatches.forEach(batch -> batch.forEach(action));
+        runningWrites.forEach(action);
         queuedWrites.forEach(action);
     }
 
+    private void readRecords(List<PendingWrite> batch, Runnable callback) {
+        List<byte[]> keys = new ArrayList<>();
+        for (PendingWrite write : batch) {
+            runningWrites.add(write);
+            for (int index = 0; index < write.keys.length; index++) {
+                if (write.stored[index] == null) {
+                    keys.add(write.keys[index].bytes);
+                }
+            }
+        }
+        storage.readRecords(keys, values -> {
+            completeBatch(batch, values);
+            callback.run();
+        });
+    }
+
     private void completeBatch(List<PendingWrite> batch, List<byte @Nullable []> values) {
-        runningBatches.remove(batch);
         int valueIndex = 0;
         for (PendingWrite write : batch) {
             for (int index = 0; index < write.stored.length; index++) {
@@ -94,6 +106,7 @@ final class RecordLookups {
                     write.stored[index] = values.get(valueIndex++);
                 }
             }
+            runningWrites.remove(write);
             completed.add(write);
         }
     }

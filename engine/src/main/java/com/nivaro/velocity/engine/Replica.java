@@ -102,7 +102,8 @@ final class Replica implements RaftHost, AutoCloseable {
             return;
         }
         int bodyBytes = body.getRemaining();
-        PendingWrite write = new PendingWrite(request, state.prepareWrite(type, body), bodyBytes);
+        PendingWrite write =
+                new PendingWrite(request, state.prepareWrite(type, body), bodyBytes, type == FrameType.DECIDE);
         if (owner == null) {
             deferredWrites.add(write);
         } else {

@@ -64,6 +64,7 @@ class RecordLatchesTest {
                         throw new UnsupportedOperationException();
                     }
                 },
-                0);
+                0,
+                false);
     }
 }

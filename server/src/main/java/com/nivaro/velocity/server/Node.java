@@ -123,7 +123,7 @@ public final class Node implements AutoCloseable {
                 new PeerAddresses(config.layout().getNodes()),
                 tls);
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
-        startPeriodicTasks(monitor, context);
+        startPeriodicTasks(monitor, context, storage);
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             shards.add(new ShardThread(shardIndex, context, log, monitor));
         }
@@ -179,7 +179,7 @@ public final class Node implements AutoCloseable {
         shard.buildShard(partitions, shards);
     }
 
-    private void startPeriodicTasks(ResourceMonitor monitor, NetworkContext context) {
+    private void startPeriodicTasks(ResourceMonitor monitor, NetworkContext context, CheckpointStorage storage) {
         ScheduledExecutorService scheduler = register(
                 Executors.newScheduledThreadPool(PERIODIC_THREAD_COUNT, NodeThreads.createFactory("periodic")));
         BiConsumer<Runnable, Duration> repeatTask = (task, interval) -> scheduler.scheduleWithFixedDelay(
@@ -191,6 +191,7 @@ public final class Node implements AutoCloseable {
         repeatTask.accept(monitor::updateShortage, FAST_TASK_INTERVAL);
         repeatTask.accept(monitor::refillPageReserve, FAST_TASK_INTERVAL);
         repeatTask.accept(monitor::measureStateDirectory, SLOW_TASK_INTERVAL);
+        repeatTask.accept(storage::adjustCompactionRate, SLOW_TASK_INTERVAL);
         if (config.pinsThreads()) {
             repeatTask.accept(new ThreadPinner(config.shardCount())::pinThreads, SLOW_TASK_INTERVAL);
         }

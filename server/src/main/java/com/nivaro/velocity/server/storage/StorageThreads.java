@@ -9,7 +9,9 @@ import java.util.concurrent.ExecutorService;
 
 /** The background threads that all partitions of a node share. */
 public final class StorageThreads implements AutoCloseable {
-    private static final int MIN_LOOKUP_THREAD_COUNT = 2;
+    /** Lookups mostly wait for the disk, so there are enough threads that one is nearly always free. */
+    private static final int LOOKUP_THREADS_PER_SHARD = 4;
+
     private static final int CHECKPOINT_THREAD_COUNT = 2;
     private static final int FETCH_THREAD_COUNT = 2;
 
@@ -32,7 +34,7 @@ public final class StorageThreads implements AutoCloseable {
         int queueCapacity = partitionCount + 1;
         lookupPool = NodeThreads.createPool(
                 NodeThreads.createFactory("lookup"),
-                Math.max(MIN_LOOKUP_THREAD_COUNT, shardCount),
+                LOOKUP_THREADS_PER_SHARD * shardCount,
                 queueCapacity * 2 * EngineOptions.DEFAULTS.maxPendingRequests());
         checkpointPool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("checkpoint"), CHECKPOINT_THREAD_COUNT, queueCapacity);

@@ -55,7 +55,8 @@ public final class ThreadPinner {
         for (File directory : Objects.requireNonNullElse(new File("/proc/self/task").listFiles(), new File[0])) {
             int threadId = Integer.parseInt(directory.getName());
             try {
-                String name = Files.readString(directory.toPath().resolve("comm")).strip();
+                String name =
+                        Files.readString(directory.toPath().resolve("comm")).strip();
                 currentNames.put(threadId, name);
                 if (!name.equals(namesByThreadId.get(threadId))) {
                     callWithMask(setAffinity, threadId, selectCpus(name).toLongArray());

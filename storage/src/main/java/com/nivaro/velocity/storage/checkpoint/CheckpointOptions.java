@@ -5,7 +5,7 @@ package com.nivaro.velocity.storage.checkpoint;
  *
  * @param blockCacheBytes bounds RocksDB's cached index, filter and data blocks
  * @param compactionThreadCount the number of low-priority compaction threads in the process
- * @param writeBytesPerSecond the pace of checkpoints and, separately, of compactions
+ * @param writeBytesPerSecond the pace of checkpoints
  * @param transferBytesPerSecond the pace of all checkpoint transfers together
  */
 public record CheckpointOptions(

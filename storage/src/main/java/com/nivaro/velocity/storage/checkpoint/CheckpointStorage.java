@@ -12,11 +12,19 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStorage.class);
 
+    /** Two rounds of compaction read and write a record four times, and records are over half of a checkpoint. */
+    private static final int COMPACTION_BYTES_PER_CHECKPOINT_BYTE = 3;
+
+    private static final long MIN_COMPACTION_BYTES_PER_SECOND = 48L << 20;
+    private static final double AVERAGING_SECONDS = 30;
+
     private final Path directory;
     private final RocksResources rocksResources;
     private final Pacer writePacer;
     private final Pacer transferPacer;
     private final Queue<PartitionStore> stores = new ConcurrentLinkedQueue<>();
+    private long sampledCheckpointBytes;
+    private double checkpointBytesPerSecond;
 
     /** Creates {@code directory} if it is absent. */
     public CheckpointStorage(Path directory, CheckpointOptions options) throws IOException {
@@ -44,6 +52,19 @@ public final class CheckpointStorage implements AutoCloseable {
         }
         stores.add(store);
         return store;
+    }
+
+    /**
+     * Paces compactions just fast enough to keep up with checkpoints: a burst at the disk's speed would delay the
+     * write-ahead log. Call it once per second, from one thread at a time.
+     */
+    public void adjustCompactionRate() {
+        long checkpointBytes = writePacer.getAcquiredBytes();
+        double newBytes = (double) (checkpointBytes - sampledCheckpointBytes);
+        sampledCheckpointBytes = checkpointBytes;
+        checkpointBytesPerSecond += (newBytes - checkpointBytesPerSecond) / AVERAGING_SECONDS;
+        rocksResources.setCompactionRate(Math.max(MIN_COMPACTION_BYTES_PER_SECOND, (long)
+                (COMPACTION_BYTES_PER_CHECKPOINT_BYTE * checkpointBytesPerSecond)));
     }
 
     /** Closes every partition store too, after its current checkpoint and lookups. */

@@ -22,8 +22,8 @@ import java.util.stream.LongStream;
  */
 final class KeyFilter implements AutoCloseable {
     private static final Hasher64 HASHER = Hashing.xxh3_64();
-    /** 14.2 bits per key, which gives a full stage about 0.2% false positives. */
-    private static final int KEYS_PER_LINE = 36;
+    /** 21 bits per key. A false positive can cost a disk read, so all stages together must stay near 0.1%. */
+    private static final int KEYS_PER_LINE = 24;
 
     private static final long MIN_STAGE_KEY_COUNT = 1 << 16;
     private static final long SMALL_STAGE_KEY_COUNT = 1 << 22;

@@ -10,6 +10,7 @@ final class Pacer {
 
     private final double nanosPerByte;
     private long nextNanos = System.nanoTime();
+    private long acquiredBytes;
 
     Pacer(long bytesPerSecond) {
         nanosPerByte = 1e9 / bytesPerSecond;
@@ -25,7 +26,12 @@ final class Pacer {
         }
     }
 
+    synchronized long getAcquiredBytes() {
+        return acquiredBytes;
+    }
+
     private synchronized long reserveBytes(long byteCount) {
+        acquiredBytes += byteCount;
         long nowNanos = System.nanoTime();
         long delayNanos = Math.max(0, nextNanos - nowNanos);
         nextNanos = nowNanos + delayNanos + (long) (byteCount * nanosPerByte);

@@ -14,6 +14,7 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
+import org.rocksdb.RateLimiterMode;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
@@ -28,6 +29,7 @@ final class RocksResources implements AutoCloseable {
 
     private static final int RATE_LIMITER_REFILL_MICROS = 4_000;
     private static final long DELETION_STEP_BYTES = 8 << 20;
+    private static final long COMPACTION_READ_BYTES = 256 << 10;
     private static final int NEVER = 1 << 30;
 
     static {
@@ -55,7 +57,11 @@ final class RocksResources implements AutoCloseable {
             throw new IOException("cannot create RocksDB's file manager", cause);
         }
         blockCache = new LRUCache(settings.blockCacheBytes(), -1, false, 0.9);
-        rateLimiter = new RateLimiter(settings.writeBytesPerSecond(), RATE_LIMITER_REFILL_MICROS);
+        rateLimiter = new RateLimiter(
+                settings.writeBytesPerSecond(),
+                RATE_LIMITER_REFILL_MICROS,
+                RateLimiter.DEFAULT_FAIRNESS,
+                RateLimiterMode.ALL_IO);
         Env.getDefault()
                 .setBackgroundThreads(settings.compactionThreadCount(), Priority.LOW)
                 .lowerThreadPoolCPUPriority(Priority.LOW);
@@ -73,6 +79,7 @@ final class RocksResources implements AutoCloseable {
                 .setTtl(0)
                 .setPeriodicCompactionSeconds(0)
                 .setRateLimiter(rateLimiter)
+                .setCompactionReadaheadSize(COMPACTION_READ_BYTES)
                 .setSstFileManager(fileManager)
                 .setBytesPerSync(BYTES_PER_SYNC)
                 .setStrictBytesPerSync(true)
@@ -86,6 +93,11 @@ final class RocksResources implements AutoCloseable {
                 .setMaxLogFileSize(1 << 20)
                 .setStatsDumpPeriodSec(0)
                 .setStatsPersistPeriodSec(0);
+    }
+
+    /** Limits the bytes that compactions read and write together. */
+    void setCompactionRate(long bytesPerSecond) {
+        rateLimiter.setBytesPerSecond(bytesPerSecond);
     }
 
     /** Returns the options, which the caller must neither modify nor close. */

@@ -95,7 +95,7 @@ class PartitionStoreTest {
     @ValueSource(strings = {"manifest", "window-9", "hashes-9", "filter-.*", ".*\\.sst", "MANIFEST-.*", "CURRENT"})
     void resetsPartitionWhenFileIsMissingTruncatedOrCorrupt(String nameRegex) throws IOException {
         for (int damageKind = 0; damageKind < 3; damageKind++) {
-            try (var fixture = new StoreFixture(directory.resolve("case-" + damageKind), 2_000)) {
+            try (var fixture = new StoreFixture(directory.resolve("case-" + damageKind), 2_800)) {
                 fixture.writeCheckpointsThrough(9);
                 fixture.closeStorage();
                 Path path = fixture.findFiles(nameRegex).getLast();

@@ -262,7 +262,8 @@ public final class LocalCluster {
         if (plan.zoneRoundTripMicros() != null) {
             LabOptions options = LabOptions.createDefaults(
                     Duration.ofNanos(plan.zoneRoundTripMicros() * 1000),
-                    ToolCpus.divideCpus(plan.getRemainingCpus(CpuSet.getAllowedCpus())).delayLine());
+                    ToolCpus.divideCpus(plan.getRemainingCpus(CpuSet.getAllowedCpus()))
+                            .delayLine());
             state = ClusterState.createState(files.directory(), plan, ZoneLab.startLab(files.directory(), options));
         }
         files.writeState(state);
@@ -279,7 +280,8 @@ public final class LocalCluster {
         if (state.lab() != null) {
             command.addAll(state.lab().getNodeCommandPrefix(node.zone()));
         }
-        command.addAll(installation.createNodeCommand(node.getConfigFile(), state.plan().cpusPerNode() > 0));
+        command.addAll(installation.createNodeCommand(
+                node.getConfigFile(), state.plan().cpusPerNode() > 0));
         logOffsetsByNodeId.put(nodeId, node.getLogFile().toFile().length());
         files.writeState(state.withPid(nodeId, DetachedProcess.startProcess(command, node.getLogFile())));
     }
