@@ -63,4 +63,5 @@ The same probe beside 24 checkpoints of 500,000 records and 20 MiB of window inp
 **Unsolved:** checkpoints leave the WAL fast, but while compactions run its p99.9 is near 18 ms, and the two changes above did not
 measurably alter that. Deletion, priority and buffered writes are ruled out as the main cause. The remaining suspect is
 compaction's reads: the file writer evicts new files from the page cache, the device has one queue, and the kernel's readahead is 8 MiB.
-Keeping new files cached, and pacing reads, have not been tried. Other processes used the disk during these runs.
+Other processes used the disk during these runs. Reads and writes of compactions are now paced together, by the rate of
+checkpoints; [thread placement](thread-placement.md) has the effect on a cluster. Keeping new files cached has not been tried.

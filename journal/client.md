@@ -49,7 +49,7 @@ With the second version:
 **The 1.5 µs goal is missed at 300,000/s**, and met only near saturation. One run at 1,000,000/s failed 4% of its requests; two
 failed none. The I/O thread's user time, recorded in one run, was 0.8 µs in all three rows, so the difference is system calls: without a linger the
 thread writes to 18 sockets as often as it can, and batches grow only once it is busy. Fewer connections per client or a linger
-would reduce that; neither was tried.
+would reduce that. The client now limits its rate of writes: see [write pacing](write-pacing.md).
 
 ## A paused replica
 

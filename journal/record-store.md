@@ -48,7 +48,7 @@ Insert is `put` + checkpoint + compaction. "RocksDB miss" is a `get` that bypass
 A miss cost 0.24 to 0.63 us with the filter, against 2 to 28 us without it. It is independent of RocksDB's files, so compaction
 can be lazy, and it never blocks, so a shard thread can ask it (0.3 to 0.7 us for a single key).
 
-It is a sequence of split-block Bloom filters at 14 bits per key, each with half the capacity of all earlier ones and at least
+It is a sequence of split-block Bloom filters at 14 bits per key (since raised to 21: [thread placement](thread-placement.md)), each with half the capacity of all earlier ones and at least
 about 4 million keys once the store is large. False positives were 0.58% at 24 million records and 0.70% at 49 million; memory was
 2.1 bytes per record (2.4 at 6 million). Rejected without measuring: one filter per checkpoint (probes grow linearly), one
 filter rebuilt by a scan (cost follows the state), and a mergeable fingerprint table (needs full hashes on disk, over the 64 bytes).

@@ -11,25 +11,27 @@ final class HotKeyBenchmark {
 
     public static void main(String[] arguments) {
         NativeMemory.refillReserve(512 << 20);
-        runScenario("warm-up", 1_000_000, 1, true, true);
-        runScenario("50 events per ms for 5 minutes", 300_000, 50, false, false);
-        runScenario("the same with totals", 300_000, 50, true, false);
-        runScenario("15M events, 1 per ms, with totals", 15_000_000, 1, true, false);
-        runScenario("15M events, each at a random time in the window", 15_000_000, 1, false, true);
+        runScenario("warm-up", 1_000_000, 1_000, true, true);
+        runScenario("500 events per second for 5 minutes, with totals", 300_000, 500, true, false);
+        runScenario("50 events per ms for 5 minutes", 300_000, 50_000, false, false);
+        runScenario("the same with totals", 300_000, 50_000, true, false);
+        runScenario("15M events, 1 per ms, with totals", 15_000_000, 1_000, true, false);
+        runScenario("15M events, each at a random time in the window", 15_000_000, 1_000, false, true);
     }
 
     private static void runScenario(
-            String name, long windowMillis, int eventsPerMilli, boolean readsTotals, boolean isAnyLateness) {
+            String name, long windowMillis, int eventsPerSecond, boolean readsTotals, boolean isAnyLateness) {
         var random = new SplittableRandom(1);
         var batched = new BatchedStore(windowMillis, readsTotals);
         var batchTimes = new CallTimes();
         var sweepTimes = new CallTimes();
         long logTime = 0;
+        long eventCount = 0;
         for (; logTime < windowMillis * 3 / 2; logTime++) {
             if (logTime == windowMillis) {
                 batchTimes = new CallTimes();
             }
-            for (int count = 0; count < eventsPerMilli; count++) {
+            for (; eventCount < logTime * eventsPerSecond / 1_000; eventCount++) {
                 long lateness = isAnyLateness && logTime >= windowMillis
                         ? random.nextLong(windowMillis)
                         : BatchedStore.generateLateness(random);
@@ -38,7 +40,7 @@ final class HotKeyBenchmark {
             }
         }
         System.out.printf("%s: %.1f MB%n", name, batched.store.getAllocatedBytes() / 1e6);
-        System.out.println("  add       " + batchTimes.formatSummary(windowMillis / 2 * eventsPerMilli));
+        System.out.println("  add       " + batchTimes.formatSummary(windowMillis / 2 * eventsPerSecond / 1_000));
 
         var readTimes = new CallTimes();
         long[] totals = new long[4];
@@ -51,7 +53,7 @@ final class HotKeyBenchmark {
 
         var expiryTimes = new CallTimes();
         batched.sweepFully(logTime + windowMillis, expiryTimes);
-        System.out.println("  expiry    " + expiryTimes.formatSummary(windowMillis * eventsPerMilli));
+        System.out.println("  expiry    " + expiryTimes.formatSummary(windowMillis * eventsPerSecond / 1_000));
         batched.store.close();
     }
 }

@@ -1,0 +1,62 @@
+# Thread placement and the tail
+
+The machine and method are those of [write pacing](write-pacing.md): one short run per row, so differences under about 30% in
+p99.9 are noise. Nodes have 7 CPUs and 4 shards. Temporary probes counted every log write, loop iteration, sleep and lookup that
+took over 3 ms, and `/proc/*/schedstat` gave the time that each thread waited for a CPU.
+
+## Problem
+
+After pacing, 1,000,000/s ran at a p50 of 12 ms but a p99.9 of 60 to 80 ms, on nodes that used under 5 of their CPUs. Threads were
+waiting in run queues beside idle CPUs: the log writer waited 0.16 to 0.20 s per second while it ran for 0.21 s. One such wait is
+a 4 ms scheduler tick, and a request passes through ten threads.
+
+## Pinning
+
+| Placement | Rate | Shards' wait, s/s | Log writes over 3 ms | p99.9 |
+|---|---|---|---|---|
+| Scheduler's choice | 250,000 | 0.15 | 158 | 15.2 |
+| A CPU per shard and one for the log writer, set once from outside | 250,000 | 0.01 | 22 | 13.9 |
+| The same | 1,000,000 | 0.45 | 47 | 319 |
+| The same, on tmpfs | 1,000,000 | 0.44 | 0 | 134 |
+| `pin_threads`; the generator's senders and the delay line on CPUs of their own | 1,000,000 | 0.00 | 208 | 20.1 |
+| The same, twice more (with idle polling; under the profiler) | 1,000,000 | 0.02 | 357 | 27.7, 32.7 |
+
+The first attempt made 1,000,000/s worse, and tmpfs showed that the disk was not the cause. Shards started checkpoint and lookup
+threads on demand, and those inherited the shard's CPU. Pools now start their threads at once, and `ThreadPinner` sorts all
+threads by name every second, which also covers those of the JVM and RocksDB. In the same runs two of the generator's senders
+shared a CPU with a client thread and fell behind.
+
+`pin_threads` is off by default because nodes that share CPUs would all choose the same ones.
+
+Shard count: 6 shards on 7 CPUs, unpinned, collapsed at 1,000,000/s (p99 2 s), as did 5 shards on 8-CPU nodes. Both runs had one
+client per zone, whose thread saturated and whose collector then took 1 to 1.8 cores, so they say little about the nodes. The
+default is three fifths of the CPUs, which leaves room for checkpoints and compaction.
+
+## Compaction and lookups
+
+Compaction starts at a partition's tenth checkpoint, which short runs never reach, so these runs used checkpoints of 8 or 12 MiB
+instead of 64 MiB. That compacts more than the default does.
+
+| Variant | Rate | Appends' lookups over 3 ms | Log writes over 12 ms | p99.9 |
+|---|---|---|---|---|
+| Compaction writes at 256 MiB/s, reads unpaced; 0.7% false positives; one lookup batch for all writes | 800,000 | 4,629 (with refunds) | 90 | 49 |
+| Reads and writes paced at 3 × the rate of checkpoints; 21 filter bits; decisions looked up apart | 600,000 | 4 | 7 | 21.5 |
+| The same with RocksDB's direct I/O | 600,000 | 1 | 3 | 19.4 |
+| The same, buffered, at a fixed 512 MiB/s | 600,000 | 368 | 900 | 297 |
+
+The last run lost 3.4 cores to the hypervisor, so it proves nothing about the fixed rate. The first two rows also differ in rate.
+
+A false positive rate of 0.7% looked harmless, but p99.9 is decided by anything above 0.1%, and those lookups shared a batch with
+refunds that read the disk. The larger filter costs about 1.1 more bytes of memory per record. Direct I/O is not used: its gain
+is within noise, it was worse at 1,000,000/s (49 against 30 ms), and it needs a fallback for file systems without it.
+
+## What bounds 1,000,000/s
+
+The machine is full: 21 CPUs for nodes, 3 for the delay line, 3 for senders, and 5 for six client threads and their collector.
+
+1. Client threads wait 0.15 s per second for a CPU, and stall for over 3 ms 10 to 30 times per second.
+2. Shards are 77% busy on average, so the one with the hot merchant needs tens of milliseconds to absorb a stall.
+3. The three nodes share one disk queue. A slow write delays all replicas at once, so the quorum does not hide it.
+
+Not tried: prefetching the record lookups of a batch of requests (6% of a shard), branch-free variable-length integers (9%),
+answering from the follower in the client's zone (saves a round trip), and placing partitions by load.
