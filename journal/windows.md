@@ -74,6 +74,9 @@ Memory rises for 10 minutes after the window has filled, probably because a buff
 | 15M events at 1 per ms, with totals | 605 | 1,096 |
 | 15M events, **every** add at a random time in the window | 2,620 | 914 |
 
+A later run, on a less loaded machine, added a card with 500 events per second for a whole window: 607 ns per add with totals,
+against 591 ns for the hot merchant in that run and 479 ns for an ordinary card above.
+
 The last row is the worst case: each event rewrites its own leaf and that leaf's parents.
 
 Longest call: in minutes with little competing load, the longest batch of 32 adds took 100 to 290 us and the longest sweep
