@@ -55,8 +55,11 @@ is within noise, it was worse at 1,000,000/s (49 against 30 ms), and it needs a 
 The machine is full: 21 CPUs for nodes, 3 for the delay line, 3 for senders, and 5 for six client threads and their collector.
 
 1. Client threads wait 0.15 s per second for a CPU, and stall for over 3 ms 10 to 30 times per second.
-2. Shards are 77% busy on average, so the one with the hot merchant needs tens of milliseconds to absorb a stall.
+2. Shards are 77% busy, so the backlog of a stall takes over three times as long as the stall to drain.
 3. The three nodes share one disk queue. A slow write delays all replicas at once, so the quorum does not hide it.
 
-Not tried: prefetching the record lookups of a batch of requests (6% of a shard), branch-free variable-length integers (9%),
+Variable-length integers were 9% of a shard's profile. Encoding and decoding them without a loop changed `ApplyBenchmark`'s apply
+from 792, 1,160 and 1,132 ns to 846, 1,057 and 1,090 ns in alternating runs on a shared machine, which is noise, so the loops stay.
+
+Not tried: prefetching the record lookups of a batch of requests (6% of a shard),
 answering from the follower in the client's zone (saves a round trip), and placing partitions by load.

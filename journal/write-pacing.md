@@ -17,7 +17,7 @@ cluster used 55 µs of CPU per authorization at 250,000/s and 12 to 14 µs when 
 
 | Resource | Per authorization | Limit | Used |
 |---|---|---|---|
-| Shard CPU, per node | 3.1 µs: apply 53% (windows 22%, record 7%), sockets 14%, validation and lookup 14% | 4 shards | 77% on average; the hot merchant's shard more |
+| Shard CPU, per node | 3.1 µs: apply 53% (windows 22%, record 7%), sockets 14%, validation and lookup 14% | 4 shards | 77% |
 | Dependent cache misses, per node | about 2 each for card, merchant and record, overlapped in groups of 32 | | part of the above |
 | Checkpoints and compaction, per node | 0.6 to 0.9 µs, and about 1.1 µs more once compactions run | 2 CPUs | 35% to 90% |
 | Log | about 0.15 µs; 3,000 to 5,000 context switches of the writer per second | one disk for three nodes | |
