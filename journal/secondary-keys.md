@@ -69,3 +69,19 @@ after a checkpoint. The test now reads every key after each restart. Applying on
 
 The outbox is on the heap and is copied into each checkpoint's metadata on the shard thread, so that pause grows with the backlog while a
 destination is down. A checkpoint's window inputs are deleted together, so the longest window in a schema keeps the others' inputs on disk.
+
+## A cut link between two owners
+
+The independent check cut only the link between zones b and c. Every partition kept its owner and its majority, but deltas went
+straight from owner to owner, so those between b and c waited for the whole cut. About two thirds of merchant reads failed, and
+a long cut would have filled the outbox and refused authorizations.
+
+| Option | Verdict |
+|---|---|
+| Move ownership to the zone that reaches both | Not built: it needs a view of all links, and puts all load on one node |
+| Relay in the transport | Not built: it would hide the cut from elections and timeouts too |
+| A follower passes the batch to its owner | Chosen. The sender already tried the other replicas after a timeout |
+
+The follower acknowledges from its own applied state, which is committed, so the owner needs no route back. A batch is relayed at
+most once, so two replicas that each take the other for the owner cannot loop. The sender tries the owner again after 2 s, if
+that link is up.

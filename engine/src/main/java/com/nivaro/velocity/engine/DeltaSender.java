@@ -13,6 +13,7 @@ final class DeltaSender {
 
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final long ACKNOWLEDGEMENT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long RELAY_PERIOD_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long TRIM_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int MAX_BATCH_BYTES = 32 * 1024;
     private static final int MAX_UNACKNOWLEDGED_DELTAS = 16_384;
@@ -24,6 +25,9 @@ final class DeltaSender {
         long acknowledgedSequence;
         long lastProgressNanos;
         long resumeNanos;
+
+        /** After a timeout, batches go through a follower until this instant before the owner is tried again. */
+        long relayUntilNanos;
 
         /** After a failure, one batch is outstanding at a time until the destination accepts it. */
         boolean probing;
@@ -51,6 +55,7 @@ final class DeltaSender {
             destination.sentSequence = state.getTrimmedSequence(partition);
             destination.acknowledgedSequence = destination.sentSequence;
             destination.resumeNanos = nowNanos;
+            destination.relayUntilNanos = nowNanos;
             destinations[partition] = destination;
         }
         nextSendNanos = nowNanos;
@@ -69,9 +74,19 @@ final class DeltaSender {
             destination.probing = false;
             trimPending = true;
         }
-        if (acknowledgement.refused() && fromNodeId == getNodeId(partition)) {
-            int ownerIndex = context.findReplicaIndex(partition, acknowledgement.ownerNodeId());
-            rewind(destination, ownerIndex < 0 ? destination.replicaIndex + 1 : ownerIndex, nowNanos);
+        if (fromNodeId != getNodeId(partition)) {
+            return;
+        }
+        int ownerIndex = context.findReplicaIndex(partition, acknowledgement.ownerNodeId());
+        boolean ownerReachable = ownerIndex >= 0
+                && (ownerIndex == destination.replicaIndex
+                        || (nowNanos >= destination.relayUntilNanos
+                                && context.messenger().isWritable(acknowledgement.ownerNodeId())));
+        if (acknowledgement.refused()) {
+            rewind(destination, ownerReachable ? ownerIndex : destination.replicaIndex + 1, nowNanos);
+        } else if (ownerReachable && ownerIndex != destination.replicaIndex) {
+            // Sending again keeps new batches from overtaking the relayed ones.
+            rewind(destination, ownerIndex, nowNanos);
         }
     }
 
@@ -115,8 +130,10 @@ final class DeltaSender {
             destination.lastProgressNanos = nowNanos;
         }
         int nodeId = getNodeId(partition);
-        if (!context.messenger().isWritable(nodeId)
-                || nowNanos - destination.lastProgressNanos > ACKNOWLEDGEMENT_TIMEOUT_NANOS) {
+        if (!context.messenger().isWritable(nodeId)) {
+            rewind(destination, destination.replicaIndex + 1, nowNanos);
+        } else if (nowNanos - destination.lastProgressNanos > ACKNOWLEDGEMENT_TIMEOUT_NANOS) {
+            destination.relayUntilNanos = nowNanos + RELAY_PERIOD_NANOS;
             rewind(destination, destination.replicaIndex + 1, nowNanos);
         } else if (destination.sentSequence < lastSequence
                 && unacknowledgedCount < (destination.probing ? 1 : MAX_UNACKNOWLEDGED_DELTAS)) {

@@ -27,13 +27,7 @@ final class Owner {
     private long nextDigestNanos;
     private long digestOffset;
 
-    Owner(
-            ShardContext context,
-            int partition,
-            RaftReplica raft,
-            PartitionState state,
-            PartitionStorage storage,
-            long nowNanos) {
+    Owner(ShardContext context, RaftReplica raft, PartitionState state, PartitionStorage storage, long nowNanos) {
         host = context.host();
         this.raft = raft;
         this.state = state;
@@ -41,7 +35,7 @@ final class Owner {
         latches = new RecordLatches(lookups::addWrite);
         proposer = new EntryProposer(raft, context.clock(), state.getLogTime(), nowNanos);
         deltaSender = new DeltaSender(context, state, proposer, nowNanos);
-        deltaReceiver = new DeltaReceiver(context, partition, state, proposer, nowNanos);
+        deltaReceiver = new DeltaReceiver(context, state, proposer);
         // Tokens of lost writes wait until a command moves the offset into the new timeline, so one is proposed at
         // once.
         boolean startsTimeline = Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0;
@@ -91,8 +85,7 @@ final class Owner {
 
     /** Acts on the entries that were applied, after replication is polled. Returns the next deadline. */
     long poll(long nowNanos) {
-        long deadline = Math.min(deltaSender.poll(nowNanos), deltaReceiver.poll(nowNanos));
-        deadline = Math.min(deadline, lookups.poll(nowNanos));
+        long deadline = Math.min(deltaSender.poll(nowNanos), lookups.poll(nowNanos));
         return lookups.hasCompleted() && raft.canPropose() ? nowNanos : deadline;
     }
 

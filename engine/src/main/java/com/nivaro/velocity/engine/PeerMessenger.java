@@ -24,9 +24,9 @@ final class PeerMessenger {
         openWriter.endLengthPrefix(openPrefixOffset);
     }
 
-    /** Passes a received message on to the shard of this node that holds {@code partition}. */
-    void forwardMessage(PeerMessageType type, int fromNodeId, int partition, ByteReader body) {
-        beginFrame(type, fromNodeId, config.nodeId(), partition)
+    /** Sends the rest of {@code body} as a message from {@code fromNodeId}. */
+    void sendMessage(PeerMessageType type, int fromNodeId, int toNodeId, int partition, ByteReader body) {
+        beginFrame(type, fromNodeId, toNodeId, partition)
                 .writeBytes(body.getArray(), body.getOffset(), body.getRemaining());
         endMessage();
     }

@@ -31,6 +31,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private final PartitionStorage storage;
     private final RaftReplica raft;
     private final SourceProofResponder sourceProofResponder;
+    private final DeltaAcknowledger deltaAcknowledger;
 
     /** Writes that arrived after an election but before the new owner had applied all earlier entries. */
     private final List<PendingWrite> deferredWrites = new ArrayList<>();
@@ -63,6 +64,7 @@ final class Replica implements RaftHost, AutoCloseable {
                 context.random().nextLong(),
                 nowNanos);
         sourceProofResponder = new SourceProofResponder(context, partition, raft);
+        deltaAcknowledger = new DeltaAcknowledger(context, partition, nowNanos);
         attachState(recovered.checkpoint().point().index(), nowNanos);
         nextSweepNanos = nowNanos;
     }
@@ -111,18 +113,39 @@ final class Replica implements RaftHost, AutoCloseable {
         }
     }
 
-    void receiveDeltaBatch(int fromNodeId, ByteReader batch, long nowNanos) {
+    /** A follower relays a batch once, so that deltas get around a cut link between two owners. */
+    void receiveDeltaBatch(int fromNodeId, boolean relayed, ByteReader batch, long nowNanos) {
         DeltaBatchHeader header =
                 DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batch.getRemaining()));
         if (header.source() >= context.getLayout().getPartitionCount()) {
             throw new MalformedDataException("source partition=%d does not exist".formatted(header.source()));
         }
-        if (owner == null
-                || !raft.canPropose()
-                || findLogOverload() != null
-                || !owner.getDeltaReceiver().receiveBatch(fromNodeId, header, batch, nowNanos)) {
-            new DeltaAcknowledgement(
-                            partition, state.getDeliveredSequence(header.source()), true, raft.getOwnerNodeId())
+        int ownerNodeId = raft.getOwnerNodeId();
+        boolean accepted;
+        if (raft.isOwner()) {
+            accepted = owner != null
+                    && raft.canPropose()
+                    && findLogOverload() == null
+                    && owner.getDeltaReceiver().receiveBatch(header, batch, nowNanos);
+        } else {
+            accepted = !relayed && ownerNodeId != NodeAddress.NO_NODE && isWritable(ownerNodeId);
+            if (accepted) {
+                context.messenger()
+                        .sendMessage(
+                                PeerMessageType.RELAYED_DELTA_BATCH,
+                                context.config().nodeId(),
+                                ownerNodeId,
+                                partition,
+                                batch);
+            }
+        }
+        if (relayed) {
+            return;
+        }
+        if (accepted) {
+            deltaAcknowledger.awaitBatch(fromNodeId, header);
+        } else {
+            new DeltaAcknowledgement(partition, state.getDeliveredSequence(header.source()), true, ownerNodeId)
                     .send(context.messenger(), fromNodeId, header.source());
         }
     }
@@ -145,13 +168,14 @@ final class Replica implements RaftHost, AutoCloseable {
         long deadline = owner == null ? Shard.NO_DEADLINE : owner.proposeCommands(nowNanos);
         deadline = Math.min(deadline, raft.poll(nowNanos));
         if (owner == null && raft.canPropose() && context.clock().isKnown()) {
-            owner = new Owner(context, partition, raft, state, storage, nowNanos);
+            owner = new Owner(context, raft, state, storage, nowNanos);
             deferredWrites.forEach(owner::addWrite);
             deferredWrites.clear();
         }
         if (owner != null) {
             deadline = Math.min(deadline, owner.poll(nowNanos));
         }
+        deadline = Math.min(deadline, deltaAcknowledger.poll(state, raft.getOwnerNodeId(), nowNanos));
         sourceProofResponder.sendProofs(state);
         deadline = Math.min(deadline, reads.poll(nowNanos));
         if (fetchSourceNodeId != NodeAddress.NO_NODE && checkpointer.isIdle()) {

@@ -116,7 +116,7 @@ public final class Shard implements AutoCloseable {
         Replica replica = replicasByPartition[partition];
         if (replica == null) {
             requireReplicaIndex(partition, context.config().nodeId());
-            context.messenger().forwardMessage(type, fromNodeId, partition, frame);
+            context.messenger().sendMessage(type, fromNodeId, context.config().nodeId(), partition, frame);
             return;
         }
         switch (type) {
@@ -125,7 +125,9 @@ public final class Shard implements AutoCloseable {
                 context.clock()
                         .addSample(
                                 requireReplicaIndex(partition, fromNodeId), frame.readLong(), host.getMonotonicNanos());
-            case DELTA_BATCH -> replica.receiveDeltaBatch(fromNodeId, frame, getInputNanos());
+            case DELTA_BATCH, RELAYED_DELTA_BATCH ->
+                replica.receiveDeltaBatch(
+                        fromNodeId, type == PeerMessageType.RELAYED_DELTA_BATCH, frame, getInputNanos());
             case DELTA_ACKNOWLEDGEMENT -> replica.receiveDeltaAcknowledgement(fromNodeId, frame, getInputNanos());
             case SOURCE_PROOF_REQUEST -> replica.getSourceProofResponder().receiveRequest(fromNodeId, frame);
             case SOURCE_PROOF -> context.sourceProofRounds().receiveProof(context, frame, replicas, getInputNanos());

@@ -124,6 +124,22 @@ class PromiseScenariosTest {
     }
 
     @Test
+    void deliversDeltasThroughTheThirdZoneWhenTheLinkBetweenTwoOwnersIsCut() {
+        try (Scenario scenario = new Scenario()) {
+            ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
+            scenario.network.cutLink(1, 2);
+            scenario.network.cutLink(2, 1);
+            for (long count = 1; count <= 5; count++) {
+                scenario.sendOnce(scenario.createCharge(5), 1);
+                scenario.runForMillis(1_000);
+                assertThat(scenario.read(read, 3).values()).endsWith(count, 5 * count);
+            }
+            assertThat(List.of(scenario.getOwnerId(0), scenario.getOwnerId(1))).containsExactly(1, 2);
+            scenario.network.healNode(1);
+        }
+    }
+
+    @Test
     void authorizesWhileTheMerchantPartitionRefusesDeltas() {
         try (Scenario scenario = new Scenario()) {
             ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
