@@ -15,6 +15,8 @@ partition 0 had not returned after 168 s. The cause was in the product: the dela
 lag of 100 ms restarted it. A node would have carried twice its share for minutes to avoid a handover gap of about 40 ms. The
 delay now stops at 24 s. The suite requires even ownership once, at the end, which raised the faults in 200 s from 10 to 20.
 
+Seed 1 passed with that change, in 200 s and 23 faults. The suite no longer shows how soon ownership evens out between faults.
+
 ## Making the faults hit
 
 | Problem | Choice |
