@@ -48,6 +48,24 @@ the median and 9.9 ms at most. A node drops a peer connection that is unacknowle
 After 4.5 million events a node held about 78 bytes of records and filters per event, and 42 of window inputs. That extrapolates
 to 50 to 55 GB for three nodes after 30 minutes at 100,000/s.
 
+## Thirty minutes at 100,000/s
+
+`bin/velocity fault-test --rate 100000 --duration 30m --seed 20270107 --cpus-per-node 5` at commit `3d07467`, with builds and tests
+running on ten other CPUs and on the same disk: 180 million authorizations, 85 faults of all 19 kinds, 124 checkpoint transfers,
+108,091 unknown outcomes resolved, **0 violations**, and at most 39,360 MiB on disk. It was the only long run.
+
+| Fault on a node that owned partitions | Longest gap of a partition, ms |
+|---|---|
+| Graceful restart | 17, 19, 19, 43, 94 |
+| Kill | 196, 277, 377 |
+| Pause | 270, 273, 347 |
+| Zone cut | 247, 252, 302, 340, 486, 909 |
+| Kill of all nodes, including their restart | 6,882 (empty), 15,071, 17,743, 17,004 |
+
+A kill costs as much as a pause here, against 60 to 120 ms on small nodes. Our guess is that the kernel closes a dead process's
+sockets only after it has freed its memory, so the election timeout comes first. The 909 ms gap is over the 500 ms limit and
+unexplained. Rebuilding a wiped node took 10 s at the start and 92 s at the end, at the transfer pace of 128 MiB/s.
+
 ## `status` with live nodes unreachable
 
 This was seen once on a full disk, with the reason `null`. Twenty-six `status` calls against three nodes on a full tmpfs did not

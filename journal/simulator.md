@@ -24,6 +24,8 @@ transfers and 31 million checked answers.
 No seed has failed on the product's code, which was not expected and says little by itself. The defects below are the evidence
 that the checks can fail.
 
+Seeds 1 to 100,000 passed again at `29dd07c`, and at `4308bb1` (834,367 faults, 135,569 checkpoint transfers).
+
 ## Deliberate defects
 
 Each was introduced alone at the same commit, and run from seed 1 until about 10 seeds had failed, or 5,000 had passed.
