@@ -4,8 +4,10 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.net.URI;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -86,6 +88,12 @@ record ClusterFiles(Path directory) {
                     .put("shard_count", state.plan().shardCount())
                     .put("pin_threads", state.plan().pinsThreads())
                     .put("http_address", URI.create(node.httpUrl()).getAuthority());
+            if (!config.has("memory_budget")) {
+                // A node's own default is half of the machine, which these nodes share.
+                long totalBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                        .getTotalMemorySize();
+                config.put("memory_budget", ((totalBytes / 2 / state.nodes().size()) >> 20) + "MiB");
+            }
             config.remove("tls");
             if (state.plan().usesTls()) {
                 // A restarted zone lab has other addresses, so certificates are named after their host.
