@@ -1,3 +1,21 @@
 # Baseline
 
 The tag `baseline` is commit `4b86ab0`, the first that runs `benchmarks/run`.
+
+`benchmarks/run --cpus-per-node 7 --rates 50000,250000 --set ramp_up=2s --warmup 8s --duration 8s`, alternately with `d3b36fe`,
+on the machine of [docs/performance.md](../docs/performance.md). Each commit used its own generator, lab and default shard
+count, so the gain includes their changes. "Steal" is the time for which the vCPUs waited for the host; for `d3b36fe` it
+includes a minute of another benchmark.
+
+| Commit | Steal s | 50,000/s: p50 ms | p99.9 ms | CPU µs | 250,000/s: p50 ms | p99.9 ms | CPU µs |
+|---|---:|---:|---:|---:|---:|---:|---:|
+| `baseline` | 259 | 29.6 | 105 | 151 | 221 | 698 | 44 |
+| `d3b36fe` | 38 | 6.4 | 11.8 | 103 | 7.7 | 12.3 | 25 |
+| `baseline` | 0 | A node exited at start; cause unknown | | | | | |
+| `d3b36fe` | 49 | 6.3 | 11.0 | 100 | 7.6 | 11.2 | 24 |
+| `baseline` | 10 | 16.5 | 181 | 175 | 196 | 864 | 51 |
+| `d3b36fe` | 22 | 6.4 | 11.1 | 99 | 7.5 | 10.7 | 23 |
+| `baseline`, repeated later | 38 | 23.1 | 69 | 189 | 115 | 492 | 54 |
+
+The baseline sustained neither rate, and its generator was late at both; `d3b36fe` sustained both in every run. At 250,000/s
+the median p99.9 fell from 698 to 11.2 ms, and the CPU time per authorization from 51 to 24 µs. No answer was wrong.

@@ -54,8 +54,109 @@ limit, so only large effects mean anything. No answer was wrong, and no zone sen
   an interval between 10 and 50 ms may give a lower latency than the default.
 - Hazelcast with 8 GB heaps took 50 s to start and 14 s to stop; with 4 GB, and the members killed at once, 19 s and 7 s.
 
+## On a separate virtual machine
+
+The machine of [docs/performance.md](../docs/performance.md) ran nothing else, but its host did. "Steal" is the time for which
+the 32 vCPUs waited for the host in a run. No answer was wrong in any run.
+
+The first attempt (`08dd1ec`, `--poll-idle-cpus`, 3 s per rate) was spoiled by steal. It suggested only that Hazelcast is
+better with backups that acknowledge to the client, which all later runs use. Valkey kept its defaults.
+
+| Setting | Steal s | Offered, 1000/s | p99.9 ms |
+|---|---:|---|---|
+| Hazelcast, default | 116 | 50, 100, 150 | 94, 295, 121 |
+| Backups acknowledge to the client | 62 | 50, 100, 150, 200 | 17, 47, 23, 125 |
+| Valkey, default | 29 | 20, 50, 100 | 344, 62, 54 |
+| `primary_count=3` | 51 | 20, 50, 100 | 195, 73, 1,003 |
+| `batch_interval=2ms` | 178 | 20, 50, 100 | 743, 2,027, 1,435 |
+| Velocity | 729 | 400, 500, 600 | 2,001, 2,001, 243 |
+
+Rounds 1 to 3 (`29dd07c`, 4 s per rate) alternated all systems. Only round 2 polled idle CPUs, with no clear gain. Steal was
+32, 14 and 1 s for Velocity and Valkey, and 14, 36 and 8 s for Hazelcast and Kafka, in about 2 minutes each. These rounds had
+no step near Hazelcast's limit, so rounds 4 to 6 (`d3b36fe`, priming at 150,000/s, steal 38, 49 and 22 s) add it, on another
+instance of the machine. The columns are those of [benchmarks/README.md](../benchmarks/README.md).
+
+```text
+system    # offer  done   p50   p99 p99.9 CPUus limit
+velocity  1   300   300   7.9  10.9  15.5  23.0 held*
+velocity  1   450   451   8.5  12.1  16.6  14.3 held
+velocity  1   600   601  10.2  18.5  23.1  13.7 miss*
+velocity  1   750   738  86.9  2001  2001  12.1 miss*
+velocity  1  1000   748   154  2001  2001  12.0 miss*
+velocity  2   300   300   7.7  11.6  13.9  16.7 held*
+velocity  2   450   451   8.2  10.8  12.3  14.3 held
+velocity  2   600   600   9.8  15.5  18.2  12.3 held
+velocity  2   750   751  21.6  63.5  80.7  10.5 miss*
+velocity  2  1000   796   141  2001  2001  10.2 miss*
+velocity  3   300   300   7.6   9.8  12.2  16.2 held
+velocity  3   450   450   8.1  10.8  13.0  13.4 held
+velocity  3   600   600   8.6  11.6  13.9  10.7 held*
+velocity  3   750   750  14.8  47.1  54.2  10.4 miss
+velocity  3  1000   960  58.2  2001  2001   8.7 miss*
+hazelcast 1    50  50.1   3.1   6.5  15.4   101 held*
+hazelcast 1    75  75.2   3.4   6.2   9.5  75.1 held*
+hazelcast 1   100   100   3.4   7.0   9.9  62.2 held*
+hazelcast 1   125   125   3.6   8.7  11.5  62.6 held*
+hazelcast 1   150   150   3.8   8.7  11.1  46.7 held*
+hazelcast 1   280   280   7.4  21.1  27.9  35.4 miss*
+hazelcast 2    50  50.0   3.3  13.4  23.3   111 miss*
+hazelcast 2    75  75.0   4.7  42.5  64.0  77.8 miss*
+hazelcast 2   100   100   4.2  26.9  37.2  69.5 miss*
+hazelcast 2   125   125   4.0  11.3  16.3  68.7 held*
+hazelcast 2   150   150   6.1  33.1  50.3  51.3 miss*
+hazelcast 2   280   280   9.5   129   168  35.6 miss*
+hazelcast 3    50  50.0   3.1   6.0  10.9  99.8 held*
+hazelcast 3    75  75.0   3.2   5.7   8.6  75.7 held
+hazelcast 3   100  99.9   3.4   7.6  10.4  62.3 held*
+hazelcast 3   125   125   3.6   7.6  10.1  63.3 held*
+hazelcast 3   150   150   3.7   8.3  10.7  47.3 held*
+hazelcast 3   280   280   8.8  25.1  32.1  35.0 miss*
+valkey    1     5   5.0   8.9  13.2  14.5   378 held
+valkey    1    20  20.0  10.6  14.8  18.2   144 held
+valkey    1    50  50.1  11.5  15.8  18.3  77.3 held*
+valkey    1   100   100  13.4  20.3  27.0  50.4 miss
+valkey    1   300   300  97.9   678   809  26.6 miss*
+valkey    2     5   5.0  10.2  18.6  24.6   336 miss*
+valkey    2    20  20.0  11.0  21.1  24.9   136 miss
+valkey    2    50  49.9  15.1  42.1  63.4  64.7 miss*
+valkey    2   100   100  17.7  32.3  43.7  45.4 miss*
+valkey    2   300   266   850  1183  1285  31.2 miss*
+valkey    3     5   5.0   8.7  13.1  20.2   355 miss
+valkey    3    20  20.0  10.0  55.9  83.3   147 miss
+valkey    3    50  50.0  11.6   128   161  75.6 miss*
+valkey    3   100  99.9  13.3  22.4  28.5  49.5 miss
+valkey    3   300   303  48.3   234   273  26.0 miss*
+kafka     1    10   9.8   146   211   220   341 miss*
+kafka     1   200   102  2080  3150  3211  37.3 miss*
+kafka     2    10  10.1   142   212   225   401 miss
+kafka     2   200   108  2001  2847  2882  38.7 miss*
+kafka     3    10  10.1   137   203   218   302 miss*
+kafka     3   200   126  1782  2630  2669  28.9 miss*
+hazelcast 4   175   175   5.4  19.4  26.0  54.8 miss*
+hazelcast 4   200   200   5.8  18.5  24.6  40.4 miss*
+hazelcast 4   225   225   7.8  24.2  32.7  39.4 miss*
+hazelcast 4   250   250  10.0  23.0  29.1  35.3 miss*
+hazelcast 4   380   380  19.8  96.8   124  26.2 miss*
+hazelcast 5   175   176   5.0  16.7  23.0  53.4 miss*
+hazelcast 5   200   200   5.1  14.2  18.6  36.9 miss*
+hazelcast 5   225   225   9.5  24.4  31.5  34.0 miss*
+hazelcast 5   250   251   8.2  21.9  29.2  32.4 miss*
+hazelcast 5   380   382  19.7  54.5  72.9  25.3 miss*
+hazelcast 6   175   175   5.3  16.2  23.7  53.4 miss*
+hazelcast 6   200   200   4.5  12.6  17.4  39.4 held*
+hazelcast 6   225   225   5.1  14.8  19.7  36.1 miss*
+hazelcast 6   250   250   6.5  20.1  27.2  34.6 miss*
+hazelcast 6   380   380  16.4  58.3  89.9  25.8 miss*
+```
+
+Velocity's other short runs (`d3b36fe`) are each in docs/performance.md, with at most 8 s of steal, except for these details:
+
+- The first fault run had 30 s of steal. It gave the kills of 468 ms (8 partitions owned) and 254 ms (1), the restart (5) and
+  the cut of 0.1 s. The generator's p99.9 send delay was 1.7 to 3.5 ms in the three runs with faults.
+- Three faults hit a node that owned no partition and are left out of the table: a restart (gap 15 ms) and two pauses (61 and 8 ms).
+- The overload run's first step, 300,000/s after only 5 s of JIT warm-up, missed the limit with a p99.9 of 40.7 ms.
+
 ## Open
 
-Repeat on a quiet machine, with `--tune`: `valkey.primary_count=3`, `valkey.batch_interval=2ms`,
-`hazelcast.client_properties=hazelcast.client.io.write.through=false` (backups acknowledge to the client, which saves
-one hop), and `kafka.commit_interval=20ms`.
+The Valkey variants are not ranked, `kafka.commit_interval=20ms` is untried, and neither Hazelcast nor Valkey was driven
+beyond its saturation.
