@@ -19,3 +19,5 @@ includes a minute of another benchmark.
 
 The baseline sustained neither rate, and its generator was late at both; `d3b36fe` sustained both in every run. At 250,000/s
 the median p99.9 fell from 698 to 11.2 ms, and the CPU time per authorization from 51 to 24 µs. No answer was wrong.
+
+The 10-minute runs are in [docs/performance.md](../docs/performance.md#long-runs); the baseline has none.

@@ -50,6 +50,23 @@ A false positive rate of 0.7% looked harmless, but p99.9 is decided by anything 
 refunds that read the disk. The larger filter costs about 1.1 more bytes of memory per record. Direct I/O is not used: its gain
 is within noise, it was worse at 1,000,000/s (49 against 30 ms), and it needs a fallback for file systems without it.
 
+## Compaction in long runs: unsolved
+
+Both 10-minute runs at 250,000/s had a p99.9 of 46 ms, though short runs have 12 ms. Default card reads, which need no fsync, stayed
+at 11 ms. The second run sampled `/proc/diskstats` every second:
+
+| Minutes | Disk reads, MiB/s | Disk writes, MiB/s | Mean p99.9 of a second, ms |
+|---|---|---|---|
+| 1, 2 | 120, 75 | 289, 263 | 32, 28 |
+| 3, 4 | 5, 9 | 174, 167 | 12, 13 |
+| 5, 6, 7 | 38, 74, 106 | 217, 281, 289 | 20, 23, 23 |
+| 8, 9, 10 | 16, 11, 23 | 188, 181, 190 | 14, 15, 16 |
+
+The tail correlates with bytes read (0.52) and with steal time (0.50), hardly with discards (0.14), so our first guess, file
+deletion, was wrong. All partitions reach their tenth checkpoint together, so compactions come in waves at the full paced rate.
+To try next: stagger the first compaction of each partition, pace closer to the average need, use direct reads (which had the
+fewest slow log writes above), and give each node its own disk.
+
 ## What bounds 1,000,000/s
 
 The machine is full: 21 CPUs for nodes, 3 for the delay line, 3 for senders, and 5 for six client threads and their collector.
