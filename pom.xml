@@ -24,6 +24,7 @@
   </modules>
 
   <properties>
+    <excluded.test.tags>extended</excluded.test.tags>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Records carry encoded byte arrays that are never compared or copied; Netty reports failures to its pipeline. -->
@@ -151,6 +152,7 @@
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+          <excludedGroups>${excluded.test.tags}</excludedGroups>
           <properties>
             <configurationParameters>
               jqwik.seeds.whenfixed = ALLOW
@@ -164,6 +166,13 @@
   </build>
 
   <profiles>
+    <!-- Adds the tests tagged "extended", which start many processes and take minutes. -->
+    <profile>
+      <id>extended</id>
+      <properties>
+        <excluded.test.tags/>
+      </properties>
+    </profile>
     <!-- Format and lint checks. -Dquick turns them off, as bin/velocity does when it builds. -->
     <profile>
       <id>checks</id>
