@@ -179,7 +179,8 @@ final class ConnectionPool {
         for (int partition = 0; partition < routes.length; partition++) {
             int index = layout.getReplicas(partition).indexOf(node);
             if (index >= 0) {
-                routes[partition].connections[index] = connections.get(layout.getShardIndex(partition, shardCount));
+                routes[partition].connections[index] =
+                        connections.get(layout.getShardIndex(partition, nodeId, shardCount));
             }
         }
         // A new socket can reuse the descriptor of one just closed, whose events are still in the current epoll batch.

@@ -27,7 +27,7 @@ class WriteTest extends FakeClusterFixture {
                 client.appendAsync(STREAM, FakeCluster.createEvent().withTime(5).with("amount", -1));
         FakeRequest request = cluster.takeRequest(FrameType.APPEND, 1);
         assertThat(request.partition()).isEqualTo(cluster.layout.findPartition("4000"));
-        assertThat(request.shardIndex()).isEqualTo(cluster.layout.getShardIndex(request.partition(), 2));
+        assertThat(request.shardIndex()).isEqualTo(cluster.layout.getShardIndex(request.partition(), 1, 2));
         assertThat(request.timeoutMillis()).isLessThan(60_000);
         assertThat(HexFormat.of().formatHex(request.body()))
                 .isEqualTo("0001" + "086531" + "124000" + "05" + "03086d31" + "0401");

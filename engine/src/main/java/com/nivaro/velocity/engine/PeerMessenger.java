@@ -37,7 +37,7 @@ final class PeerMessenger {
 
     private ByteWriter beginFrame(PeerMessageType type, int fromNodeId, int toNodeId, int partition) {
         openWriter = toNodeId == config.nodeId()
-                ? host.getShardBuffer(config.layout().getShardIndex(partition, config.shardCount()))
+                ? host.getShardBuffer(config.layout().getShardIndex(partition, toNodeId, config.shardCount()))
                 : host.getPeerBuffer(toNodeId);
         openPrefixOffset = openWriter.beginLengthPrefix();
         return openWriter.writeByte(type.code).writeVarLong(fromNodeId).writeVarLong(partition);

@@ -1,65 +1,90 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.Placement.Location;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Maps keys to partitions, and partitions to nodes and shards. Immutable.
+ * The cluster map: keys to partitions, and partitions to nodes and shards. Immutable; each {@code with} method returns
+ * the next version, and throws {@link IllegalArgumentException} if that would be invalid.
  *
- * <p>The i-th nodes of the three zones form a replica set. Partitions are assigned in runs of three, which share a
- * replica set and a shard and prefer owners in different zones, so every shard owns a third of its partitions.
+ * <p>A partition has one current and one target replica in each zone, which differ while it moves. Every method that
+ * takes a partition also accepts {@link #METADATA_PARTITION}.
  */
 public final class ClusterLayout {
     public static final int ZONE_COUNT = 3;
+    /** The number of the metadata group, which is placed like a partition but holds no keys. */
+    public static final int METADATA_PARTITION = Limits.MAX_PARTITION_COUNT;
+
+    public static final long INITIAL_VERSION = 1;
 
     private static final int SLOT_BITS = 16;
 
-    private final UUID clusterId;
-    private final int partitionCount;
-    private final List<NodeAddress> nodes;
-    private final List<List<NodeAddress>> replicaSets = new ArrayList<>();
+    private record Member(NodeAddress address, NodeState state) {}
 
-    /** Throws {@link IllegalArgumentException} unless {@code nodes} spread evenly over three zones. */
+    private final UUID clusterId;
+    private final long version;
+    private final Map<Integer, Member> members;
+    /** By partition; the last is the metadata group's. */
+    private final List<Placement> placements;
+
+    private final List<NodeAddress> nodes;
+    private final List<String> zones;
+    private final List<List<NodeAddress>> replicas;
+    private final List<List<NodeAddress>> targetReplicas;
+
+    /**
+     * Computes the initial map. Partitions are assigned to the nodes of each zone in turn, in runs of three, which
+     * share a shard and prefer owners in different zones, so every shard owns a third of its partitions.
+     */
     public ClusterLayout(UUID clusterId, int partitionCount, List<NodeAddress> nodes) {
-        if (partitionCount < 1 || partitionCount > Limits.MAX_PARTITION_COUNT) {
-            throw new IllegalArgumentException(
-                    "partition_count=%d is outside 1 to %d".formatted(partitionCount, Limits.MAX_PARTITION_COUNT));
-        }
+        this(
+                clusterId,
+                INITIAL_VERSION,
+                nodes.stream().map(node -> new Member(node, NodeState.ACTIVE)).toList(),
+                computeInitialPlacements(partitionCount, nodes));
+    }
+
+    private ClusterLayout(UUID clusterId, long version, Iterable<Member> members, List<Placement> placements) {
+        requirePartitionCount(placements.size() - 1);
         this.clusterId = clusterId;
-        this.partitionCount = partitionCount;
-        this.nodes =
-                nodes.stream().sorted(Comparator.comparingInt(NodeAddress::id)).toList();
-        Map<String, List<NodeAddress>> nodesByZone = new TreeMap<>();
-        int previousId = NodeAddress.NO_NODE;
-        for (NodeAddress node : this.nodes) {
-            if (node.id() <= previousId) {
-                throw new IllegalArgumentException("node id=%d must be positive and unique".formatted(node.id()));
+        this.version = version;
+        this.placements = placements;
+        this.members = new HashMap<>();
+        Map<Integer, NodeAddress> sortedNodes = new TreeMap<>();
+        for (Member member : members) {
+            int nodeId = member.address().id();
+            if (nodeId <= NodeAddress.NO_NODE || this.members.put(nodeId, member) != null) {
+                throw new IllegalArgumentException("node id=%d must be positive and unique".formatted(nodeId));
             }
-            previousId = node.id();
-            nodesByZone.computeIfAbsent(node.zone(), zone -> new ArrayList<>()).add(node);
+            sortedNodes.put(nodeId, member.address());
         }
-        if (nodesByZone.size() != ZONE_COUNT
-                || nodesByZone.values().stream().anyMatch(zoneNodes -> zoneNodes.size() * ZONE_COUNT != nodes.size())) {
-            throw new IllegalArgumentException("nodes must spread evenly over 3 zones, but %d nodes are in zones %s"
-                    .formatted(nodes.size(), nodesByZone.keySet()));
-        }
-        for (int index = 0; index < nodes.size() / ZONE_COUNT; index++) {
-            int setIndex = index;
-            replicaSets.add(nodesByZone.values().stream()
-                    .map(zoneNodes -> zoneNodes.get(setIndex))
-                    .toList());
+        nodes = List.copyOf(sortedNodes.values());
+        zones = listZones(nodes);
+        replicas =
+                placements.stream().map(each -> resolveNodes(each.replicas())).toList();
+        targetReplicas =
+                placements.stream().map(each -> resolveNodes(each.targets())).toList();
+        if (placements.stream().anyMatch(each -> each.preferredZoneIndex() >= ZONE_COUNT)) {
+            throw new IllegalArgumentException("a preferred zone index is outside 0 to 2");
         }
     }
 
     public static ClusterLayout read(ByteReader reader) {
-        UUID clusterId = new UUID(reader.readLong(), reader.readLong());
         try {
-            return new ClusterLayout(clusterId, reader.readVarInt(), reader.readList(NodeAddress::read));
+            return new ClusterLayout(
+                    new UUID(reader.readLong(), reader.readLong()),
+                    reader.readVarLong(),
+                    reader.readList(member -> new Member(NodeAddress.read(member), NodeState.read(member))),
+                    reader.readList(Placement::read));
         } catch (IllegalArgumentException exception) {
             throw new MalformedDataException("invalid cluster layout: " + exception.getMessage());
         }
@@ -67,8 +92,12 @@ public final class ClusterLayout {
 
     public void write(ByteWriter writer) {
         writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
-        writer.writeVarLong(partitionCount).writeVarLong(nodes.size());
-        nodes.forEach(node -> node.write(writer));
+        writer.writeVarLong(version).writeVarLong(nodes.size());
+        for (NodeAddress node : nodes) {
+            node.write(writer);
+            getNodeState(node.id()).write(writer);
+        }
+        writer.writeList(placements, Placement::write);
     }
 
     /**
@@ -85,15 +114,25 @@ public final class ClusterLayout {
     public int findPartition(String key) {
         ByteWriter writer = new ByteWriter();
         PackedText.write(writer, key);
-        return findPartition(writer.getArray(), 0, writer.getSize(), partitionCount);
+        return findPartition(writer.getArray(), 0, writer.getSize(), getPartitionCount());
     }
 
     public UUID getClusterId() {
         return clusterId;
     }
 
+    /** Of two maps of one cluster, the one with the higher version is newer. */
+    public long getVersion() {
+        return version;
+    }
+
     public int getPartitionCount() {
-        return partitionCount;
+        return placements.size() - 1;
+    }
+
+    /** Returns the zone names in rising order; a zone index refers to this list. */
+    public List<String> getZones() {
+        return zones;
     }
 
     /** Returns every node, by rising id. */
@@ -101,36 +140,194 @@ public final class ClusterLayout {
         return nodes;
     }
 
+    public @Nullable NodeAddress findNode(int nodeId) {
+        Member member = members.get(nodeId);
+        return member == null ? null : member.address();
+    }
+
     public NodeAddress getNode(int nodeId) {
-        return nodes.stream()
-                .filter(node -> node.id() == nodeId)
-                .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("node id=%d is not in the cluster".formatted(nodeId)));
+        return getMember(nodeId).address();
     }
 
-    /** Returns the nodes that hold {@code partition}, one per zone, ordered by zone name. */
+    public NodeState getNodeState(int nodeId) {
+        return getMember(nodeId).state();
+    }
+
+    public int getZoneIndex(int nodeId) {
+        return zones.indexOf(getNode(nodeId).zone());
+    }
+
+    /** Returns the nodes that hold {@code partition}, by zone index. */
     public List<NodeAddress> getReplicas(int partition) {
-        return replicaSets.get(partition / ZONE_COUNT % replicaSets.size());
+        return replicas.get(getIndex(partition));
     }
 
-    public NodeAddress getPreferredOwner(int partition) {
-        return getReplicas(partition).get(partition % ZONE_COUNT);
+    /** Returns the nodes that will hold {@code partition} once its move is complete, by zone index. */
+    public List<NodeAddress> getTargetReplicas(int partition) {
+        return targetReplicas.get(getIndex(partition));
     }
 
-    /** Returns the shard of {@code partition} on a node that runs {@code shardCount} shards. */
-    public int getShardIndex(int partition, int shardCount) {
-        return partition / ZONE_COUNT / replicaSets.size() % shardCount;
+    /** Returns the version of the map that last changed the target replicas, or 0 if none has. */
+    public long getTargetVersion(int partition) {
+        return getPlacement(partition).targetVersion();
     }
 
-    /** Returns the partitions of one shard of {@code nodeId}, in rising order. */
-    public List<Integer> getPartitions(int nodeId, int shardIndex, int shardCount) {
-        NodeAddress node = getNode(nodeId);
-        List<Integer> partitions = new ArrayList<>();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            if (getReplicas(partition).contains(node) && getShardIndex(partition, shardCount) == shardIndex) {
-                partitions.add(partition);
+    public boolean isMoving(int partition) {
+        return getPlacement(partition).isMoving();
+    }
+
+    /** Returns whether {@code nodeId} is a current or a target replica. */
+    public boolean hasReplica(int partition, int nodeId) {
+        for (int zoneIndex = 0; zoneIndex < ZONE_COUNT; zoneIndex++) {
+            if (getPlacement(partition).getLocation(zoneIndex, nodeId).nodeId() == nodeId) {
+                return true;
             }
         }
-        return partitions;
+        return false;
+    }
+
+    /** Returns one of the target replicas. */
+    public NodeAddress getPreferredOwner(int partition) {
+        return getTargetReplicas(partition).get(getPlacement(partition).preferredZoneIndex());
+    }
+
+    /** Returns the number that selects a replica's shard. It does not change while the replica is on that node. */
+    public int getShardSlot(int partition, int nodeId) {
+        for (int zoneIndex = 0; zoneIndex < ZONE_COUNT; zoneIndex++) {
+            Location location = getPlacement(partition).getLocation(zoneIndex, nodeId);
+            if (location.nodeId() == nodeId) {
+                return location.shardSlot();
+            }
+        }
+        return 0;
+    }
+
+    /** Returns the shard of {@code partition} on a node with {@code shardCount} shards; 0 if it has no replica. */
+    public int getShardIndex(int partition, int nodeId, int shardCount) {
+        return getShardSlot(partition, nodeId) % shardCount;
+    }
+
+    /** Returns the partitions with a current or target replica on one shard of {@code nodeId}, in rising order. */
+    public List<Integer> getPartitions(int nodeId, int shardIndex, int shardCount) {
+        return IntStream.range(0, getPartitionCount())
+                .filter(partition ->
+                        hasReplica(partition, nodeId) && getShardIndex(partition, nodeId, shardCount) == shardIndex)
+                .boxed()
+                .toList();
+    }
+
+    /** Returns every partition, followed by {@link #METADATA_PARTITION}. */
+    public IntStream streamGroups() {
+        return IntStream.concat(IntStream.range(0, getPartitionCount()), IntStream.of(METADATA_PARTITION));
+    }
+
+    /** Adds a node, or replaces its address and state. */
+    public ClusterLayout withNode(NodeAddress node, NodeState state) {
+        Map<Integer, Member> newMembers = new HashMap<>(members);
+        newMembers.put(node.id(), new Member(node, state));
+        return new ClusterLayout(clusterId, version + 1, newMembers.values(), placements);
+    }
+
+    public ClusterLayout withoutNode(int nodeId) {
+        Map<Integer, Member> newMembers = new HashMap<>(members);
+        newMembers.remove(nodeId);
+        return new ClusterLayout(clusterId, version + 1, newMembers.values(), placements);
+    }
+
+    /** Starts to move the replica in the zone of {@code nodeId} to that node. */
+    public ClusterLayout withTargetReplica(int partition, int nodeId, int shardSlot) {
+        Location target = new Location(nodeId, shardSlot);
+        return withPlacement(partition, old -> old.withTarget(getZoneIndex(nodeId), target, version + 1));
+    }
+
+    public ClusterLayout withCompletedMove(int partition) {
+        return withPlacement(
+                partition,
+                old -> new Placement(old.targets(), old.targets(), old.targetVersion(), old.preferredZoneIndex()));
+    }
+
+    public ClusterLayout withPreferredZone(int partition, int zoneIndex) {
+        return withPlacement(
+                partition, old -> new Placement(old.replicas(), old.targets(), old.targetVersion(), zoneIndex));
+    }
+
+    /** Returns the same version, in which a node that is also in {@code addresses} has the address given there. */
+    public ClusterLayout overrideAddresses(List<NodeAddress> addresses) {
+        Map<Integer, Member> newMembers = new HashMap<>(members);
+        for (NodeAddress node : addresses) {
+            newMembers.computeIfPresent(
+                    node.id(),
+                    (nodeId, old) -> old.address().zone().equals(node.zone()) ? new Member(node, old.state()) : old);
+        }
+        return new ClusterLayout(clusterId, version, newMembers.values(), placements);
+    }
+
+    private ClusterLayout withPlacement(int partition, UnaryOperator<Placement> change) {
+        List<Placement> newPlacements = new ArrayList<>(placements);
+        newPlacements.set(getIndex(partition), change.apply(getPlacement(partition)));
+        return new ClusterLayout(clusterId, version + 1, members.values(), newPlacements);
+    }
+
+    private int getIndex(int partition) {
+        return partition == METADATA_PARTITION ? getPartitionCount() : partition;
+    }
+
+    private Placement getPlacement(int partition) {
+        return placements.get(getIndex(partition));
+    }
+
+    private Member getMember(int nodeId) {
+        Member member = members.get(nodeId);
+        if (member == null) {
+            throw new IllegalArgumentException("node id=%d is not in the cluster".formatted(nodeId));
+        }
+        return member;
+    }
+
+    private List<NodeAddress> resolveNodes(List<Location> locations) {
+        List<NodeAddress> resolved =
+                locations.stream().map(location -> getNode(location.nodeId())).toList();
+        if (!resolved.stream().map(NodeAddress::zone).toList().equals(zones)) {
+            throw new IllegalArgumentException("replicas %s are not one in each of %s".formatted(resolved, zones));
+        }
+        return resolved;
+    }
+
+    private static List<Placement> computeInitialPlacements(int partitionCount, List<NodeAddress> nodes) {
+        requirePartitionCount(partitionCount);
+        List<List<Integer>> nodeIdsByZone = listZones(nodes).stream()
+                .map(zone -> nodes.stream()
+                        .filter(node -> node.zone().equals(zone))
+                        .map(NodeAddress::id)
+                        .sorted()
+                        .toList())
+                .toList();
+        List<Placement> placements = new ArrayList<>();
+        for (int partition = 0; partition < partitionCount; partition++) {
+            int run = partition / ZONE_COUNT;
+            List<Location> locations = nodeIdsByZone.stream()
+                    .map(nodeIds -> new Location(nodeIds.get(run % nodeIds.size()), run / nodeIds.size()))
+                    .toList();
+            placements.add(new Placement(locations, locations, 0, partition % ZONE_COUNT));
+        }
+        placements.add(placements.get(0));
+        return placements;
+    }
+
+    private static List<String> listZones(List<NodeAddress> nodes) {
+        List<String> zones =
+                nodes.stream().map(NodeAddress::zone).distinct().sorted().toList();
+        if (zones.size() != ZONE_COUNT) {
+            throw new IllegalArgumentException(
+                    "nodes must be in exactly 3 zones, but %d nodes are in zones %s".formatted(nodes.size(), zones));
+        }
+        return zones;
+    }
+
+    private static void requirePartitionCount(int partitionCount) {
+        if (partitionCount < 1 || partitionCount > Limits.MAX_PARTITION_COUNT) {
+            throw new IllegalArgumentException(
+                    "partition_count=%d is outside 1 to %d".formatted(partitionCount, Limits.MAX_PARTITION_COUNT));
+        }
     }
 }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -50,13 +51,42 @@ class ClusterLayoutTest {
     }
 
     @Test
-    void rejectsUnevenZonesRepeatedIdsAndInvalidPartitionCount() {
-        assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 18, createNodes(4)))
+    void keepsBothEndsOfAMoveOnTheirShardsUntilItIsComplete() {
+        ClusterLayout moving = new ClusterLayout(CLUSTER_ID, 18, createNodes(3))
+                .withNode(createNodes(4).get(3), NodeState.ACTIVE)
+                .withTargetReplica(15, 4, 1);
+        ByteWriter writer = new ByteWriter();
+        moving.write(writer);
+        ClusterLayout decoded = ClusterLayout.read(new ByteReader(writer.toByteArray()));
+        assertThat(decoded.getVersion()).isEqualTo(3).isEqualTo(decoded.getTargetVersion(15));
+        assertThat(decoded.getPartitions(1, 5, 6)).containsExactly(15, 16, 17);
+        assertThat(decoded.getPartitions(4, 1, 6)).containsExactly(15);
+        assertThat(decoded.getPreferredOwner(15).id()).isEqualTo(4);
+        assertThatThrownBy(() -> decoded.withoutNode(4)).hasMessageContaining("id=4");
+
+        ClusterLayout complete = decoded.withCompletedMove(15);
+        assertThat(complete.isMoving(15)).isFalse();
+        assertThat(complete.getPartitions(1, 5, 6)).containsExactly(16, 17);
+        assertThat(complete.getReplicas(15)).extracting(NodeAddress::id).containsExactly(4, 2, 3);
+        assertThat(decoded.withTargetReplica(15, 1, 0).isMoving(15)).isFalse();
+    }
+
+    @Test
+    void spreadsPartitionsOverZonesWithDifferentNodeCounts() {
+        ClusterLayout layout = new ClusterLayout(CLUSTER_ID, 18, createNodes(4));
+        assertThat(layout.getNodes())
+                .extracting(node -> layout.getPartitions(node.id(), 0, 1).size())
+                .containsExactly(9, 18, 18, 9);
+    }
+
+    @Test
+    void rejectsMissingZoneRepeatedIdsAndInvalidPartitionCount() {
+        assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 18, createNodes(2)))
                 .hasMessageContaining("3 zones");
         assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 0, createNodes(3)))
                 .hasMessageContaining("partition_count=0");
-        NodeAddress node = createNodes(1).get(0);
-        assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 18, List.of(node, node, node)))
-                .hasMessageContaining("unique");
+        List<NodeAddress> nodes = new ArrayList<>(createNodes(3));
+        nodes.add(nodes.get(0));
+        assertThatThrownBy(() -> new ClusterLayout(CLUSTER_ID, 18, nodes)).hasMessageContaining("unique");
     }
 }

@@ -112,7 +112,7 @@ public final class SimulatedNode {
     /** Passes a client's frame, with its length prefix, to the shard of {@code partition}, if the process runs. */
     public void receiveRequest(int partition, byte[] frame) {
         if (isRunning()) {
-            SimulatedShard host = shards.get(cluster.getLayout().getShardIndex(partition, shards.size()));
+            SimulatedShard host = shards.get(cluster.getLayout().getShardIndex(partition, getId(), shards.size()));
             host.submitInput(shard -> SimulatedShard.forEachFrame(frame, body -> shard.receiveRequest(host, body)));
         }
     }

@@ -1,0 +1,19 @@
+package com.nivaro.velocity.protocol;
+
+/**
+ * What a replica tells the metadata group.
+ *
+ * @param completedTargetVersion the {@link ClusterLayout#getTargetVersion} of the last membership change that the
+ *     partition's Raft group has completed
+ * @param appliedBytes the size of the log entries that this replica has applied since it started; its rate is the
+ *     partition's load
+ */
+public record ReplicaReport(int partition, long completedTargetVersion, long appliedBytes) {
+    public static ReplicaReport read(ByteReader reader) {
+        return new ReplicaReport(reader.readVarInt(), reader.readVarLong(), reader.readVarLong());
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeVarLong(partition).writeVarLong(completedTargetVersion).writeVarLong(appliedBytes);
+    }
+}
