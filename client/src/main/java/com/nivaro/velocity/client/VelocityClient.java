@@ -1,5 +1,7 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.BackupStep;
+import com.nivaro.velocity.protocol.BackupTicket;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -9,6 +11,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -179,6 +182,24 @@ public final class VelocityClient implements AutoCloseable {
 
     public void acceptDataLoss(int nodeId) {
         waitFor(() -> acceptDataLossAsync(nodeId));
+    }
+
+    /**
+     * Allows decisions on a cluster that was restored from a backup, although one made after the backup can be approved
+     * again. Returns the instant from which writes may be lost, or nothing if the cluster was never restored.
+     */
+    public CompletableFuture<Optional<Instant>> acceptRestoreAsync() {
+        return startCall(null, BackupCalls::acceptRestore);
+    }
+
+    public Optional<Instant> acceptRestore() {
+        return waitFor(this::acceptRestoreAsync);
+    }
+
+    /** Runs one step of {@code velocity backup} on one replica of each partition, and returns their retained bytes. */
+    public CompletableFuture<Long> runBackupStepAsync(
+            BackupTicket ticket, BackupStep step, List<Integer> nodeIdByPartition, Duration timeout) {
+        return startCall(timeout, call -> BackupCalls.runStep(call, ticket, step, nodeIdByPartition));
     }
 
     /** Returns whether a node has answered, after which {@link #getLayout} and {@link #getSchema} never block. */

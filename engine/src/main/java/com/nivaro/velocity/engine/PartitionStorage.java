@@ -28,4 +28,9 @@ public interface PartitionStorage {
      * failure the callback gets null and the old checkpoint is intact.
      */
     void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback);
+
+    /** Returns null if the files are not on a real disk, and so cannot be backed up. */
+    default @Nullable BackupStorage findBackupStorage() {
+        return null;
+    }
 }

@@ -11,11 +11,13 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.Member;
 import com.nivaro.velocity.raft.RaftHost;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private PartitionState state;
     private Checkpointer checkpointer;
     private ReadQueue reads;
+    private BackupRecorder backupRecorder;
     private @Nullable Owner owner;
     private int fetchSourceNodeId = NodeAddress.NO_NODE;
     private boolean fetchRunning;
@@ -183,6 +186,7 @@ final class Replica implements RaftHost, AutoCloseable {
         }
         if (!fetchRunning) {
             checkpointer.poll(nowNanos);
+            backupRecorder.poll(nowNanos);
         }
         if (nowNanos >= nextSweepNanos) {
             if (state.sweep()) {
@@ -194,11 +198,13 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     void requestCheckpoint(Request request) {
-        if (fetchRunning) {
-            request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer");
-        } else {
-            checkpointer.requestCheckpoint(request);
-        }
+        requireNoFetch();
+        checkpointer.requestCheckpoint(request);
+    }
+
+    void receiveBackupStep(Request request, ByteReader body, long nowNanos) {
+        requireNoFetch();
+        backupRecorder.receiveStep(request, body, nowNanos);
     }
 
     boolean isServing(long nowNanos) {
@@ -210,6 +216,7 @@ final class Replica implements RaftHost, AutoCloseable {
     ShardStatus.Replica getStatus(long nowNanos) {
         long freshNanos = raft.getFreshInstantNanos();
         String overload = raft.isOwner() ? findWriteOverload() : null;
+        String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
         return new ShardStatus.Replica(
                 partition,
                 raft.getRoleName(),
@@ -217,7 +224,9 @@ final class Replica implements RaftHost, AutoCloseable {
                 raft.getOwnerNodeId(),
                 state.getOffset(),
                 freshNanos == Freshness.NEVER ? -1 : TimeUnit.NANOSECONDS.toMillis(nowNanos - freshNanos),
-                overload == null ? raft.getProblem() : "refuses writes: " + overload);
+                overload == null
+                        ? Objects.requireNonNullElseGet(problem, raft::getProblem)
+                        : "refuses writes: " + overload);
     }
 
     @Override
@@ -237,6 +246,7 @@ final class Replica implements RaftHost, AutoCloseable {
 
     @Override
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
+        backupRecorder.recordEntry(index, epoch, payload, offset);
         if (owner == null) {
             state.applyEntry(epoch, payload, offset, null);
         } else {
@@ -270,10 +280,20 @@ final class Replica implements RaftHost, AutoCloseable {
 
     private void attachState(long checkpointIndex, long nowNanos) {
         checkpointer = new Checkpointer(context, raft, state, storage, checkpointIndex, nowNanos);
+        backupRecorder = new BackupRecorder(
+                raft, storage, checkpointer, context.getLayout().getPartitionCount());
         reads = new ReadQueue(context, new PrimaryFreshness(partition, raft, state), storage, checkpointer, nowNanos);
     }
 
+    private void requireNoFetch() {
+        if (fetchRunning) {
+            throw new VelocityException(
+                    ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer");
+        }
+    }
+
     private void startFetch() {
+        backupRecorder.abortRecording("it fell behind and copies a checkpoint from a peer");
         int sourceNodeId = fetchSourceNodeId;
         fetchSourceNodeId = NodeAddress.NO_NODE;
         fetchRunning = true;

@@ -81,12 +81,14 @@ public final class Shard implements AutoCloseable {
         requestCount++;
         try {
             switch (type) {
-                case APPEND, BIND, DECIDE -> getReplica(partition).receiveWrite(type, request, frame);
+                case APPEND, BIND, DECIDE, ACCEPT_RESTORE ->
+                    getReplica(partition).receiveWrite(type, request, frame);
                 case READ_AGGREGATES, READ_EVENT, READ_BINDING, READ_OUTCOME, READ_OUTCOME_FEED ->
                     getReplica(partition).getReads().receiveRead(type, request, frame, host.getMonotonicNanos());
                 case PING -> request.answerEmpty();
                 case STATUS -> request.answer(getStatus()::write);
                 case CHECKPOINT -> getReplica(partition).requestCheckpoint(request);
+                case BACKUP_STEP -> getReplica(partition).receiveBackupStep(request, frame, getInputNanos());
                 case ACCEPT_DATA_LOSS -> {
                     getReplica(partition).getRaft().acceptDataLoss();
                     request.answerEmpty();

@@ -31,7 +31,16 @@ enum CommandType {
     /** The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. */
     DIGEST(10),
     /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
-    SKIP_DELTAS(11);
+    SKIP_DELTAS(11),
+
+    /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
+    RESTORE(40),
+
+    /** An operator's acceptance of that loss. The body is empty. */
+    ACCEPT_RESTORE(41),
+
+    /** Takes the position of a command that a restore leaves out. The body is empty. */
+    OMITTED(42);
 
     private static final @Nullable CommandType[] BY_CODE = new CommandType[256];
 

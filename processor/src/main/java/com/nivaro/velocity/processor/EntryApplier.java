@@ -128,7 +128,9 @@ final class EntryApplier {
             case TRIM -> components.outbox().applyTrimCommand(command);
             case DIGEST ->
                 components.digest().applyCommand(command, components.progress().getOffset());
-            case APPEND, DELIVER, SKIP_DELTAS, DUPLICATE, REFUSE, REPEAT_BINDING -> {}
+            case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
+            case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
+            case APPEND, DELIVER, SKIP_DELTAS, DUPLICATE, REFUSE, REPEAT_BINDING, OMITTED -> {}
         }
         return null;
     }
@@ -148,6 +150,8 @@ final class EntryApplier {
             events.writeDuplicateAnswer(command, answer);
         } else if (type == CommandType.BIND || type == CommandType.REPEAT_BINDING) {
             components.progress().writePosition(answer);
+        } else if (type == CommandType.ACCEPT_RESTORE) {
+            answer.writeVarLong(components.restoreGuard().getLostSinceMillis());
         }
         sink.endAnswer();
     }

@@ -11,7 +11,8 @@ record PartitionComponents(
         WindowInputLog inputLog,
         Outbox outbox,
         Inbox inbox,
-        OutcomeFeed feed)
+        OutcomeFeed feed,
+        RestoreGuard restoreGuard)
         implements AutoCloseable {
 
     static PartitionComponents createEmpty(Schema schema, int partition, int partitionCount, long hashSeed) {
@@ -26,7 +27,8 @@ record PartitionComponents(
                 inputLog,
                 new Outbox(partition, partitionCount, schema.getVersion()),
                 new Inbox(partition, partitionCount, schema.getVersion(), windows),
-                new OutcomeFeed(schema.getStreams().size()));
+                new OutcomeFeed(schema.getStreams().size()),
+                new RestoreGuard());
     }
 
     @Override

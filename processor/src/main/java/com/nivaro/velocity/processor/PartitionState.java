@@ -59,10 +59,14 @@ public final class PartitionState implements AutoCloseable {
      * @throws MalformedDataException if it violates the encoding
      */
     public PreparedWrite prepareWrite(FrameType type, ByteReader body) {
+        if (type == FrameType.BIND || type == FrameType.DECIDE) {
+            components.restoreGuard().requireAcceptance();
+        }
         return switch (type) {
             case APPEND -> validator.prepareAppend(body);
             case BIND -> validator.prepareBinding(body);
             case DECIDE -> validator.prepareDecision(body);
+            case ACCEPT_RESTORE -> RestoreGuard.ACCEPTANCE;
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };
     }
@@ -95,6 +99,11 @@ public final class PartitionState implements AutoCloseable {
     /** Returns the highest log time of an applied entry. */
     public long getLogTime() {
         return components.progress().getLogTime();
+    }
+
+    /** Returns a message while a restore from backup waits for an operator's acceptance, and null otherwise. */
+    public @Nullable String findRestoreProblem() {
+        return components.restoreGuard().findProblem();
     }
 
     /** Returns the sequence number of the last delta for {@code destination}. */

@@ -19,7 +19,10 @@ public enum FrameType {
     PING(30),
     STATUS(31),
     CHECKPOINT(32),
-    ACCEPT_DATA_LOSS(33);
+    ACCEPT_DATA_LOSS(33),
+
+    BACKUP_STEP(75),
+    ACCEPT_RESTORE(76);
 
     private static final @Nullable FrameType[] BY_CODE = new FrameType[256];
 

@@ -1,11 +1,19 @@
 package com.nivaro.velocity.server.network;
 
+import com.nivaro.velocity.client.ClientTls;
+import com.nivaro.velocity.client.NettyTransport;
+import com.nivaro.velocity.client.TlsHandlers;
+import com.nivaro.velocity.protocol.NodeAddress;
+import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -16,6 +24,7 @@ import java.net.SocketTimeoutException;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Blocking streams over a channel, for one thread that is not an event loop. */
 public final class ChannelStreams implements AutoCloseable {
@@ -33,6 +42,30 @@ public final class ChannelStreams implements AutoCloseable {
     ChannelStreams(Channel channel, byte[] receivedBytes) {
         this.channel = channel;
         input = new ChannelInput(receivedBytes);
+    }
+
+    /** Connects to {@code node}, with TLS unless {@code tls} is null. Blocks. */
+    public static ChannelStreams connect(EventLoopGroup loops, NodeAddress node, @Nullable ClientTls tls)
+            throws IOException {
+        ChannelFuture connection = new Bootstrap()
+                .group(loops)
+                .channel(NettyTransport.getChannelClass())
+                .option(ChannelOption.AUTO_READ, false)
+                .option(ChannelOption.TCP_NODELAY, true)
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, TIMEOUT_MILLIS)
+                .handler(new ChannelInboundHandlerAdapter())
+                .connect(node.host(), node.port())
+                .awaitUninterruptibly();
+        if (!connection.isSuccess()) {
+            throw new IOException(connection.cause().getMessage(), connection.cause());
+        }
+        Channel channel = connection.channel();
+        ChannelStreams streams = new ChannelStreams(channel, new byte[0]);
+        channel.pipeline().addLast(streams.createHandler());
+        if (tls != null) {
+            channel.pipeline().addFirst(TlsHandlers.createClientHandler(tls, node.host(), node.port()));
+        }
+        return streams;
     }
 
     public InputStream getInput() {

@@ -6,7 +6,6 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -15,12 +14,9 @@ import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The receiving end of checkpoint transfers for one partition. Thread-safe; transfers run one at a time. */
 final class CheckpointReceiver {
-    private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointReceiver.class);
     /** How long the files of a failed transfer wait for another attempt. */
     private static final Duration RETENTION = Duration.ofMinutes(10);
 
@@ -55,17 +51,17 @@ final class CheckpointReceiver {
             }
             prepareDirectory(files);
             for (TransferFile file : files) {
-                receiveFile(stream, file);
+                file.receiveContent(stream, directory.resolve(file.name()), pacer);
             }
             Directories.syncDirectory(directory.resolve(RecordDatabase.DIRECTORY_NAME));
             Directories.syncDirectory(directory);
             installer.installFiles();
-            reportResult(stream, true);
+            stream.reportResult(true);
             return true;
         } catch (MalformedDataException cause) {
             throw new IOException("malformed checkpoint transfer: " + cause.getMessage(), cause);
         } catch (DamagedStoreException cause) {
-            reportResult(stream, false);
+            stream.reportResult(false);
             throw new IOException("the sender's checkpoint is damaged: " + cause.getMessage(), cause);
         } finally {
             lastAttemptNanos = System.nanoTime();
@@ -104,49 +100,6 @@ final class CheckpointReceiver {
         if (missingBytes > usableBytes) {
             throw new IOException(
                     "checkpoint needs %d more bytes, but %s has %d".formatted(missingBytes, directory, usableBytes));
-        }
-    }
-
-    private void receiveFile(TransferStream stream, TransferFile file) throws IOException {
-        try (var content = new RandomAccessFile(directory.resolve(file.name()).toFile(), "rw")) {
-            long offset = skipPresentBlocks(stream, file, content);
-            content.setLength(offset);
-            content.seek(offset);
-            for (; offset < file.byteCount(); offset += TransferStream.BLOCK_BYTES) {
-                byte[] block = stream.receiveMessage();
-                if (block.length != file.getBlockBytes(offset)) {
-                    throw new MalformedDataException("block of %s at offset=%d has %d bytes, expected %d"
-                            .formatted(file.name(), offset, block.length, file.getBlockBytes(offset)));
-                }
-                pacer.acquireBytes(block.length);
-                content.write(block);
-                content.getChannel().force(false);
-            }
-            content.getChannel().force(true);
-        }
-    }
-
-    /** Returns the length of the prefix of {@code content} that equals the sender's file. */
-    private static long skipPresentBlocks(TransferStream stream, TransferFile file, RandomAccessFile content)
-            throws IOException {
-        long offset = 0;
-        boolean isPresent = true;
-        while (isPresent && offset < file.byteCount()) {
-            long hash = new ByteReader(stream.receiveMessage()).readLong();
-            long end = offset + file.getBlockBytes(offset);
-            isPresent = end <= content.length() && hash == TransferFile.hashBlock(file.readBlock(content, offset));
-            stream.sendBoolean(isPresent);
-            offset = isPresent ? end : offset;
-        }
-        return offset;
-    }
-
-    /** The sender may have timed out during the installation, which does not change the result. */
-    private void reportResult(TransferStream stream, boolean isIntact) {
-        try {
-            stream.sendBoolean(isIntact);
-        } catch (IOException failure) {
-            LOGGER.debug("Cannot report isIntact={} to the sender of {}", isIntact, directory, failure);
         }
     }
 }

@@ -6,7 +6,6 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -49,7 +48,7 @@ final class CheckpointSender {
             List<TransferFile> files = TransferFile.listFiles(snapshot.directory);
             stream.sendMessage(encodeListing(files));
             for (TransferFile file : files) {
-                sendFile(stream, snapshot.directory, file);
+                file.sendContent(stream, snapshot.directory.resolve(file.name()), pacer);
             }
             isIntact = stream.receiveBoolean();
         } catch (IOException failure) {
@@ -77,25 +76,6 @@ final class CheckpointSender {
         }
         deleteSnapshot(previous);
         return factory.createSnapshot(minimumIndex);
-    }
-
-    private void sendFile(TransferStream stream, Path directory, TransferFile file) throws IOException {
-        try (var content = new RandomAccessFile(directory.resolve(file.name()).toFile(), "r")) {
-            boolean isPresent = true;
-            for (long offset = 0; offset < file.byteCount(); offset += TransferStream.BLOCK_BYTES) {
-                byte[] block = file.readBlock(content, offset);
-                if (isPresent) {
-                    stream.sendMessage(new ByteWriter()
-                            .writeLong(TransferFile.hashBlock(block))
-                            .toByteArray());
-                    isPresent = stream.receiveBoolean();
-                }
-                if (!isPresent) {
-                    pacer.acquireBytes(block.length);
-                    stream.sendMessage(block);
-                }
-            }
-        }
     }
 
     private static long receiveMinimumIndex(TransferStream stream) throws IOException {

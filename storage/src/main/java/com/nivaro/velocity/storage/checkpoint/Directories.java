@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Directory operations that {@link Files} lacks. */
-final class Directories {
+public final class Directories {
     private Directories() {}
 
     static void syncDirectory(Path directory) throws IOException {
@@ -26,13 +26,13 @@ final class Directories {
         syncDirectory(target.resolveSibling("."));
     }
 
-    static List<Path> listChildren(Path directory) throws IOException {
+    public static List<Path> listChildren(Path directory) throws IOException {
         try (Stream<Path> children = Files.list(directory)) {
             return children.sorted().toList();
         }
     }
 
-    static void deleteRecursively(Path path) throws IOException {
+    public static void deleteRecursively(Path path) throws IOException {
         if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
             deleteChildrenExcept(path, Set.of());
         }

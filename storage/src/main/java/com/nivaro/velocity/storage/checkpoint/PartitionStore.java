@@ -32,6 +32,7 @@ public final class PartitionStore implements AutoCloseable {
     private final PartitionPaths paths;
     private final Options rocksOptions;
     private final Pacer writePacer;
+    private final Pacer transferPacer;
     private final boolean wasDamaged;
     private final CheckpointSender sender;
     private final CheckpointReceiver receiver;
@@ -61,6 +62,7 @@ public final class PartitionStore implements AutoCloseable {
         this.paths = paths;
         this.rocksOptions = rocksOptions;
         this.writePacer = writePacer;
+        this.transferPacer = transferPacer;
         this.wasDamaged = wasDamaged;
         if (Files.exists(paths.getDamageMarker())) {
             throw new DamagedStoreException(paths.getDamageMarker() + " records damage that an earlier process found");
@@ -147,11 +149,17 @@ public final class PartitionStore implements AutoCloseable {
     /** Serves one {@link #receiveCheckpoint} call of another replica. The caller sets timeouts and closes the streams. */
     public void sendCheckpoint(InputStream input, OutputStream output) throws IOException {
         if (!sender.sendSnapshot(input, output, this::createSnapshot)) {
-            callWithLock(updateLock, current -> {
-                current.verifyChecksums(manifest);
-                return true;
-            });
+            verifyChecksums();
         }
+    }
+
+    /** Retains the files of the last checkpoint, which must be at {@code minimumIndex} or later. */
+    public BackupSnapshot createBackupSnapshot(long minimumIndex) throws IOException {
+        CheckpointSender.Snapshot snapshot = createSnapshot(minimumIndex);
+        if (snapshot == null) {
+            throw new IOException("%s has no checkpoint at index=%d or later".formatted(paths.root(), minimumIndex));
+        }
+        return new BackupSnapshot(this, snapshot.directory(), transferPacer);
     }
 
     /**
@@ -184,6 +192,19 @@ public final class PartitionStore implements AutoCloseable {
                 storeLock.readLock(), current -> current.getDatabase().getProperty(name));
     }
 
+    /** Reads every file in full, without pacing. */
+    void verifyChecksums() throws IOException {
+        callWithLock(updateLock, current -> {
+            current.verifyChecksums(manifest);
+            return true;
+        });
+    }
+
+    /** Returns the directory whose files {@link #installIncoming} installs. */
+    Path getIncomingDirectory() {
+        return paths.getIncoming();
+    }
+
     private CheckpointSender.@Nullable Snapshot createSnapshot(long minimumIndex) throws IOException {
         return this.<CheckpointSender.@Nullable Snapshot>callWithLock(updateLock, current -> {
             if (manifest.checkpoint() == null || manifest.getIndex() < minimumIndex) {
@@ -203,7 +224,7 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /** Does not use {@link #callWithLock}, because damage in the received files is not damage of this store. */
-    private void installIncoming(long minimumIndex) throws IOException {
+    void installIncoming(long minimumIndex) throws IOException {
         updateLock.lock();
         try {
             getOpenStore();

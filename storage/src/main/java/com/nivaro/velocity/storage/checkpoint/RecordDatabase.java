@@ -146,7 +146,7 @@ final class RecordDatabase implements AutoCloseable {
         options.close();
     }
 
-    private static IOException translateFailure(RocksDBException cause) {
+    static IOException translateFailure(RocksDBException cause) {
         Status status = cause.getStatus();
         String message = "record store: " + cause.getMessage();
         boolean isDamage = (status != null && status.getCode() == Status.Code.Corruption)

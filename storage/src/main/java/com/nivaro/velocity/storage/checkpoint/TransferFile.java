@@ -15,8 +15,8 @@ import java.util.stream.Stream;
 
 /** A file of a transferred checkpoint. {@code name} is relative to the checkpoint's directory. */
 record TransferFile(String name, long byteCount) {
-    private static final Pattern VALID_NAME = Pattern.compile(
-            "manifest|(window|hashes|filter)-[0-9-]{1,40}|" + RecordDatabase.DIRECTORY_NAME + "/\\w[\\w.-]{0,63}");
+    private static final Pattern VALID_NAME = Pattern.compile("manifest|entries|(window|hashes|filter)-[0-9-]{1,40}|"
+            + RecordDatabase.DIRECTORY_NAME + "/\\w[\\w.-]{0,63}");
     private static final long MAX_BYTE_COUNT = 1L << 42;
 
     static List<TransferFile> listFiles(Path directory) throws IOException {
@@ -45,11 +45,64 @@ record TransferFile(String name, long byteCount) {
         out.writeString(name).writeVarLong(byteCount);
     }
 
-    int getBlockBytes(long offset) {
+    /** Offers the hash of each block of {@code path} until the receiver lacks one, and then sends the rest. */
+    void sendContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
+        try (var content = new RandomAccessFile(path.toFile(), "r")) {
+            boolean isPresent = true;
+            for (long offset = 0; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
+                byte[] block = readBlock(content, offset);
+                if (isPresent) {
+                    stream.sendMessage(
+                            new ByteWriter().writeLong(hashBlock(block)).toByteArray());
+                    isPresent = stream.receiveBoolean();
+                }
+                if (!isPresent) {
+                    pacer.acquireBytes(block.length);
+                    stream.sendMessage(block);
+                }
+            }
+        }
+    }
+
+    /** Makes {@code path} a synced copy of the sender's file, and keeps the blocks that it has already. */
+    void receiveContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
+        try (var content = new RandomAccessFile(path.toFile(), "rw")) {
+            long offset = skipPresentBlocks(stream, content);
+            content.setLength(offset);
+            content.seek(offset);
+            for (; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
+                byte[] block = stream.receiveMessage();
+                if (block.length != getBlockBytes(offset)) {
+                    throw new MalformedDataException("block of %s at offset=%d has %d bytes, expected %d"
+                            .formatted(name, offset, block.length, getBlockBytes(offset)));
+                }
+                pacer.acquireBytes(block.length);
+                content.write(block);
+                content.getChannel().force(false);
+            }
+            content.getChannel().force(true);
+        }
+    }
+
+    /** Returns the length of the prefix of {@code content} that equals the sender's file. */
+    private long skipPresentBlocks(TransferStream stream, RandomAccessFile content) throws IOException {
+        long offset = 0;
+        boolean isPresent = true;
+        while (isPresent && offset < byteCount) {
+            long hash = new ByteReader(stream.receiveMessage()).readLong();
+            long end = offset + getBlockBytes(offset);
+            isPresent = end <= content.length() && hash == hashBlock(readBlock(content, offset));
+            stream.sendBoolean(isPresent);
+            offset = isPresent ? end : offset;
+        }
+        return offset;
+    }
+
+    private int getBlockBytes(long offset) {
         return (int) Math.min(TransferStream.BLOCK_BYTES, byteCount - offset);
     }
 
-    byte[] readBlock(RandomAccessFile content, long offset) throws IOException {
+    private byte[] readBlock(RandomAccessFile content, long offset) throws IOException {
         byte[] block = new byte[getBlockBytes(offset)];
         content.seek(offset);
         content.readFully(block);
@@ -57,7 +110,7 @@ record TransferFile(String name, long byteCount) {
     }
 
     /** Identifies a block well enough to skip it; the CRC that protects a message would not. */
-    static long hashBlock(byte[] block) {
+    private static long hashBlock(byte[] block) {
         return Hashing.xxh3_64().hashBytesToLong(block);
     }
 }

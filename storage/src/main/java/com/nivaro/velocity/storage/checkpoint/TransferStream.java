@@ -10,12 +10,15 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One end of the checkpoint transfer protocol in {@code docs/storage.md}: checksummed messages over a byte stream. */
 final class TransferStream {
     static final int VERSION = 1;
     static final int BLOCK_BYTES = Pacer.STEP_BYTES;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(TransferStream.class);
     private static final int MAX_MESSAGE_BYTES = 16 << 20;
 
     private final DataInputStream input;
@@ -41,6 +44,15 @@ final class TransferStream {
 
     void sendBoolean(boolean value) throws IOException {
         sendMessage(new ByteWriter().writeBoolean(value).toByteArray());
+    }
+
+    /** The sender may have timed out during the verification, which does not change the result. */
+    void reportResult(boolean isIntact) {
+        try {
+            sendBoolean(isIntact);
+        } catch (IOException failure) {
+            LOGGER.debug("Cannot report isIntact={} to the sender", isIntact, failure);
+        }
     }
 
     byte[] receiveMessage() throws IOException {

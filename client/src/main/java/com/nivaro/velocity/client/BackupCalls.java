@@ -1,0 +1,62 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.BackupStep;
+import com.nivaro.velocity.protocol.BackupTicket;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** The requests of {@code velocity backup} and {@code velocity restore accept}. */
+final class BackupCalls {
+    private BackupCalls() {}
+
+    /** Returns the sum of the sizes that the replicas report. */
+    static CompletableFuture<Long> runStep(
+            Call call, BackupTicket ticket, BackupStep step, List<Integer> nodeIdByPartition) {
+        ByteWriter body = ticket.write(new ByteWriter()).writeByte(step.getCode());
+        List<CompletableFuture<Long>> answers = new ArrayList<>();
+        for (int partition = 0; partition < nodeIdByPartition.size(); partition++) {
+            int nodeId = nodeIdByPartition.get(partition);
+            if (partition >= call.cluster().getLayout().getPartitionCount() || !call.hasReplica(nodeId, partition)) {
+                return CompletableFuture.failedFuture(new VelocityException(
+                        ErrorCode.INVALID_INPUT,
+                        "node id=%d holds no replica of partition=%d".formatted(nodeId, partition)));
+            }
+            Request<Long> request = new Request<>(
+                    Request.Kind.OPERATOR,
+                    FrameType.BACKUP_STEP,
+                    partition,
+                    body,
+                    call.deadlineNanos(),
+                    (answer, answerPartition, answerNodeId) -> step == BackupStep.PREPARE ? 0 : answer.readVarLong());
+            request.pinnedNodeId = nodeId;
+            answers.add(call.submitter().submit(request));
+        }
+        return Futures.whenAllDone(
+                answers, () -> answers.stream().mapToLong(Futures::getResult).sum());
+    }
+
+    static CompletableFuture<Optional<Instant>> acceptRestore(Call call) {
+        List<CompletableFuture<Long>> answers = new ArrayList<>();
+        for (int partition = 0; partition < call.cluster().getLayout().getPartitionCount(); partition++) {
+            answers.add(call.submitWrite(
+                    FrameType.ACCEPT_RESTORE,
+                    partition,
+                    new ByteWriter(0),
+                    (answer, answerPartition, nodeId) -> answer.readVarLong()));
+        }
+        return Futures.whenAllDone(
+                answers,
+                () -> answers.stream()
+                        .map(Futures::getResult)
+                        .filter(lostSinceMillis -> lostSinceMillis > 0)
+                        .min(Long::compare)
+                        .map(Instant::ofEpochMilli));
+    }
+}

@@ -1,0 +1,92 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.BackupStep;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The log entries that a backup records after a partition's checkpoint. A chunk is a {@code u8} version and, for each
+ * entry, the {@code u8} code of the last completed step, the {@code var} index, the {@code var} epoch and the sized entry.
+ */
+public final class BackupEntries {
+    private static final int VERSION = 1;
+    private static final int CHUNK_BYTES = 64 << 10;
+
+    private final List<byte[]> chunks = new ArrayList<>();
+    private final ByteWriter openChunk = new ByteWriter().writeByte(VERSION);
+    private long chunkBytes;
+
+    /** Copies the entry that fills {@code payload} from {@code offset}. */
+    public void addEntry(BackupStep completedStep, long index, long epoch, byte[] payload, int offset) {
+        int length = payload.length - offset;
+        openChunk.writeByte(completedStep.getCode()).writeVarLong(index).writeVarLong(epoch);
+        openChunk.writeVarLong(length).writeBytes(payload, offset, length);
+        if (openChunk.getSize() >= CHUNK_BYTES) {
+            closeChunk();
+        }
+    }
+
+    public long getSizeBytes() {
+        return chunkBytes + openChunk.getSize();
+    }
+
+    public List<byte[]> listChunks() {
+        closeChunk();
+        return List.copyOf(chunks);
+    }
+
+    /** Applies those commands of {@code chunk} that belong to the backup and follow {@code checkpointIndex}. */
+    public static void replayChunk(byte[] chunk, long checkpointIndex, PartitionState state) {
+        ByteReader reader = FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries");
+        while (reader.hasRemaining()) {
+            BackupStep completedStep = BackupStep.read(reader);
+            long index = reader.readVarLong();
+            long epoch = reader.readVarLong();
+            byte[] entry = reader.readSizedBytes();
+            if (index > checkpointIndex) {
+                state.applyEntry(epoch, filterCommands(new ByteReader(entry), completedStep), 0, null);
+            }
+        }
+    }
+
+    /** Makes {@code state} refuse decisions until the loss of the writes since {@code lostSinceMillis} is accepted. */
+    public static void markRestored(long lostSinceMillis, PartitionState state) {
+        ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
+        RestoreGuard.writeRestoreCommand(lostSinceMillis, entry);
+        state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
+    }
+
+    /** An omitted command is replaced, so that the others keep the positions that clients were given. */
+    private static byte[] filterCommands(ByteReader entry, BackupStep completedStep) {
+        ByteWriter filtered = new ByteWriter().writeLong(entry.readLong());
+        while (entry.hasRemaining()) {
+            CommandType type = CommandType.read(entry);
+            int length = entry.readVarInt();
+            int start = entry.skipBytes(length);
+            if (completedStep.compareTo(getEndStep(type)) < 0) {
+                type.writeCommand(entry.getArray(), start, length, filtered);
+            } else {
+                CommandType.OMITTED.writeCommand(entry.getArray(), start, 0, filtered);
+            }
+        }
+        return filtered.toByteArray();
+    }
+
+    /** Returns the step after which commands of {@code type} are omitted. A digest would reveal an omission. */
+    private static BackupStep getEndStep(CommandType type) {
+        return switch (type) {
+            case TRIM, DIGEST -> BackupStep.PREPARE;
+            case DELIVER, SKIP_DELTAS -> BackupStep.END_DELIVERIES;
+            case BIND -> BackupStep.END_BINDINGS;
+            default -> BackupStep.END_WRITES;
+        };
+    }
+
+    private void closeChunk() {
+        chunks.add(openChunk.toByteArray());
+        chunkBytes += openChunk.getSize();
+        openChunk.truncate(1);
+    }
+}

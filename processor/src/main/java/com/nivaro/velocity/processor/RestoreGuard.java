@@ -1,0 +1,76 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses decisions after a restore from backup, until an operator accepts that later outcomes are forgotten. */
+final class RestoreGuard {
+    /** The write that accepts the loss. It depends on no record. */
+    static final PreparedWrite ACCEPTANCE = new PreparedWrite() {
+        @Override
+        public byte[][] getRecordKeys() {
+            return new byte[0][];
+        }
+
+        @Override
+        public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+            SizePrefix.endContent(entry, CommandType.ACCEPT_RESTORE.beginCommand(entry));
+        }
+    };
+
+    /** The start of the lost interval of the last restore, or 0 if there was none. */
+    private long lostSinceMillis;
+
+    private boolean isPending;
+
+    static void writeRestoreCommand(long lostSinceMillis, ByteWriter entry) {
+        int prefixOffset = CommandType.RESTORE.beginCommand(entry);
+        SizePrefix.endContent(entry.writeVarLong(lostSinceMillis), prefixOffset);
+    }
+
+    /** A backup of a cluster whose own restore was never accepted keeps the earlier start. */
+    void applyRestoreCommand(ByteReader command) {
+        if (!isPending) {
+            lostSinceMillis = command.readVarLong();
+            isPending = true;
+        }
+    }
+
+    void applyAcceptCommand() {
+        isPending = false;
+    }
+
+    long getLostSinceMillis() {
+        return lostSinceMillis;
+    }
+
+    /** Returns why decisions are refused, or null if they are not. */
+    @Nullable
+    String findProblem() {
+        return isPending
+                ? ("decisions are refused after a restore from backup: writes since %s may be lost, and a decision made"
+                                + " since then can be approved again; run `velocity restore accept` to accept that")
+                        .formatted(Instant.ofEpochMilli(lostSinceMillis))
+                : null;
+    }
+
+    void requireAcceptance() {
+        String problem = findProblem();
+        if (problem != null) {
+            throw new VelocityException(ErrorCode.INVALID_INPUT, problem);
+        }
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        metadata.writeVarLong(lostSinceMillis).writeBoolean(isPending);
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        lostSinceMillis = metadata.readVarLong();
+        isPending = metadata.readBoolean();
+    }
+}

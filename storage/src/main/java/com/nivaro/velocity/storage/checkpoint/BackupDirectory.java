@@ -1,0 +1,220 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import java.io.Closeable;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The backups of one cluster, laid out as in {@code docs/backup.md}. Methods that write need {@link #lockDirectory}. */
+public record BackupDirectory(Path root) {
+    private static final String CATALOG_SUFFIX = ".backup";
+    private static final String FILES_NAME = "files";
+    private static final String SOURCES_NAME = "sources";
+
+    /** The result of a verification. {@code problems} has one message for each damaged or missing file. */
+    public record Verification(long fileCount, long byteCount, List<String> problems) {}
+
+    /** Creates the directory if it is absent, and excludes other writers until the result is closed. */
+    public Closeable lockDirectory() throws IOException {
+        Files.createDirectories(root.resolve(FILES_NAME));
+        Directories.syncDirectory(root.resolve(".."));
+        FileChannel channel =
+                FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        if (channel.tryLock() == null) {
+            channel.close();
+            throw new IOException(root + " is in use by another backup or prune");
+        }
+        return channel;
+    }
+
+    /** Returns the ids of the complete backups, oldest first. */
+    public List<String> listIds() throws IOException {
+        return Directories.listChildren(root).stream()
+                .map(path -> path.getFileName().toString())
+                .filter(name -> name.endsWith(CATALOG_SUFFIX))
+                .map(name -> name.substring(0, name.length() - CATALOG_SUFFIX.length()))
+                .toList();
+    }
+
+    /** Returns {@code requestedId}, or every id if it is null. Throws unless there is at least one such backup. */
+    public List<String> selectIds(@Nullable String requestedId) throws IOException {
+        List<String> ids = listIds();
+        if (ids.isEmpty()) {
+            throw new IOException(root + " holds no complete backup");
+        }
+        if (requestedId != null && !ids.contains(requestedId)) {
+            throw new IOException(
+                    "%s holds no backup with id=%s; see `velocity backup list`".formatted(root, requestedId));
+        }
+        return requestedId == null ? ids : List.of(requestedId);
+    }
+
+    public BackupCatalog readCatalog(String id) throws IOException {
+        return readFile(id + CATALOG_SUFFIX, BackupCatalog::decode);
+    }
+
+    /** Makes a backup visible, atomically and durably. */
+    public void commitBackup(BackupCatalog catalog) throws IOException {
+        Directories.syncDirectory(root.resolve(FILES_NAME));
+        replaceFile(catalog.getId() + CATALOG_SUFFIX, catalog.encode());
+    }
+
+    /** Returns the node that each partition was last copied from, or an empty list if that is not known. */
+    public List<Integer> readSources() throws IOException {
+        try {
+            return readFile(SOURCES_NAME, in -> in.readList(ByteReader::readVarInt));
+        } catch (DamagedStoreException absentOrDamaged) {
+            return List.of();
+        }
+    }
+
+    public void writeSources(List<Integer> nodeIdByPartition) throws IOException {
+        replaceFile(
+                SOURCES_NAME,
+                new ByteWriter()
+                        .writeList(nodeIdByPartition, (nodeId, out) -> out.writeVarLong(nodeId))
+                        .toByteArray());
+    }
+
+    /** Reads every file of the backups {@code ids} once. */
+    public Verification verifyBackups(List<String> ids) {
+        List<String> problems = new ArrayList<>();
+        Map<Integer, Set<BackupFile>> filesByPartition = new TreeMap<>();
+        for (String id : ids) {
+            try {
+                addFiles(readCatalog(id), filesByPartition);
+            } catch (IOException failure) {
+                problems.add(String.valueOf(failure.getMessage()));
+            }
+        }
+        problems.addAll(filesByPartition.entrySet().parallelStream()
+                .flatMap(entry -> entry.getValue().stream().flatMap(file -> findProblem(entry.getKey(), file).stream()))
+                .toList());
+        LongSummaryStatistics sizes = filesByPartition.values().stream()
+                .flatMap(Set::stream)
+                .collect(Collectors.summarizingLong(BackupFile::byteCount));
+        return new Verification(sizes.getCount(), sizes.getSum(), problems);
+    }
+
+    /** Deletes the backups {@code ids} and every file that no other backup needs. Returns the freed bytes. */
+    public long deleteBackups(List<String> ids) throws IOException {
+        Map<Integer, Set<BackupFile>> filesByPartition = new HashMap<>();
+        for (String id : listIds()) {
+            if (!ids.contains(id)) {
+                addFiles(readCatalog(id), filesByPartition);
+            }
+        }
+        Set<Path> retainedPaths = new HashSet<>();
+        filesByPartition.forEach((partition, files) -> files.forEach(
+                file -> retainedPaths.add(getPartitionDirectory(partition).resolve(file.getStoredName()))));
+        for (String id : ids) {
+            Files.delete(root.resolve(id + CATALOG_SUFFIX));
+        }
+        Directories.syncDirectory(root);
+        long freedBytes = 0;
+        for (Path directory : Directories.listChildren(root.resolve(FILES_NAME))) {
+            for (Path path : Directories.listChildren(directory)) {
+                if (!retainedPaths.contains(path) && BackupReceiver.isStoredFile(path)) {
+                    freedBytes += Files.size(path);
+                    Files.delete(path);
+                }
+            }
+        }
+        return freedBytes;
+    }
+
+    /** Throws, without reading any content, if a file of {@code partition} is missing or has another size. */
+    public void requireFiles(BackupCatalog catalog, int partition) throws IOException {
+        for (BackupFile file : catalog.filesByPartition().get(partition)) {
+            file.requireSize(getPartitionDirectory(partition));
+        }
+    }
+
+    /** Replaces {@code store} with the checkpoint of {@code partition}, and verifies every file, the entries too. */
+    public void restoreCheckpoint(BackupCatalog catalog, int partition, PartitionStore store) throws IOException {
+        Path source = getPartitionDirectory(partition);
+        Path target = store.getIncomingDirectory();
+        Path records = Files.createDirectories(target.resolve(RecordDatabase.DIRECTORY_NAME));
+        for (BackupFile file : catalog.filesByPartition().get(partition)) {
+            try (var output = new FileOutputStream(target.resolve(file.name()).toFile())) {
+                file.copyVerified(source, output);
+                output.getChannel().force(true);
+            }
+        }
+        Directories.syncDirectory(records);
+        Directories.syncDirectory(target);
+        store.installIncoming(0);
+    }
+
+    /** Passes the chunks of the log entries that follow the checkpoint of {@code partition} to {@code consumer}. */
+    public void readEntries(BackupCatalog catalog, int partition, Consumer<byte[]> consumer) throws IOException {
+        BackupFile entries = catalog.filesByPartition().get(partition).stream()
+                .filter(file -> file.name().equals(BackupFile.ENTRIES_NAME))
+                .findFirst()
+                .orElseThrow(() -> new DamagedStoreException(
+                        "backup id=%s lists no entries for partition=%d".formatted(catalog.getId(), partition)));
+        ChunkFile.readChunks(getPartitionDirectory(partition).resolve(entries.getStoredName()), consumer);
+    }
+
+    Path getPartitionDirectory(int partition) {
+        return root.resolve(FILES_NAME, "partition-" + partition);
+    }
+
+    private Optional<String> findProblem(int partition, BackupFile file) {
+        Path directory = getPartitionDirectory(partition);
+        try {
+            file.copyVerified(directory, OutputStream.nullOutputStream());
+            return Optional.empty();
+        } catch (DamagedStoreException damage) {
+            return Optional.of(String.valueOf(damage.getMessage()));
+        } catch (IOException failure) {
+            return Optional.of("%s cannot be read: %s".formatted(directory.resolve(file.getStoredName()), failure));
+        }
+    }
+
+    private static void addFiles(BackupCatalog catalog, Map<Integer, Set<BackupFile>> filesByPartition) {
+        for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
+            filesByPartition
+                    .computeIfAbsent(partition, _ -> new LinkedHashSet<>())
+                    .addAll(catalog.filesByPartition().get(partition));
+        }
+    }
+
+    private <T> T readFile(String name, Function<ByteReader, T> decoder) throws IOException {
+        var content = new ByteWriter();
+        ChunkFile.readChunks(root.resolve(name), content::writeBytes);
+        try {
+            return decoder.apply(new ByteReader(content.getArray(), 0, content.getSize()));
+        } catch (MalformedDataException cause) {
+            throw new DamagedStoreException(
+                    "%s is unusable: %s".formatted(root.resolve(name), cause.getMessage()), cause);
+        }
+    }
+
+    private void replaceFile(String name, byte[] content) throws IOException {
+        Path temporaryPath = root.resolve("uncommitted.tmp");
+        ChunkFile.writeChunks(temporaryPath, List.of(content), new Pacer(Long.MAX_VALUE));
+        Directories.renameDurably(temporaryPath, root.resolve(name));
+    }
+}

@@ -1,0 +1,92 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.zip.CRC32C;
+
+/**
+ * A file of a backup. Backups share it for as long as their sources offer a file with the same name and fingerprint.
+ *
+ * @param fingerprint see {@link #computeFingerprint}
+ * @param checksum the CRC-32C of the whole file
+ */
+public record BackupFile(String name, long byteCount, long fingerprint, int checksum) {
+    /** The name of the log entries that follow the checkpoint. */
+    static final String ENTRIES_NAME = "entries";
+
+    private static final int FINGERPRINT_BYTES = 16 << 10;
+
+    /**
+     * Identifies an immutable file by its size and its end, which holds a RocksDB file's unique id and a chunk file's
+     * checksum of everything. Names do not suffice: each replica numbers its own files, and again after a rebuild.
+     */
+    static long computeFingerprint(Path path, Pacer pacer) throws IOException {
+        try (var content = new RandomAccessFile(path.toFile(), "r")) {
+            byte[] end = new byte[(int) Math.min(FINGERPRINT_BYTES, content.length())];
+            pacer.acquireBytes(end.length);
+            content.seek(content.length() - end.length);
+            content.readFully(end);
+            return Hashing.xxh3_64(content.length()).hashBytesToLong(end);
+        }
+    }
+
+    /** Copies {@code path} to {@code output}, and returns its CRC-32C. */
+    static int copyContent(Path path, OutputStream output) throws IOException {
+        var checksum = new CRC32C();
+        byte[] block = new byte[Pacer.STEP_BYTES];
+        try (InputStream input = Files.newInputStream(path)) {
+            for (int length = input.read(block); length >= 0; length = input.read(block)) {
+                checksum.update(block, 0, length);
+                output.write(block, 0, length);
+            }
+        }
+        return (int) checksum.getValue();
+    }
+
+    /** Returns the stored name of a file without its last part, which is the checksum or {@code partial}. */
+    static String formatStem(String name, long fingerprint) {
+        return "%s.%016x.".formatted(name.replace('/', '_'), fingerprint);
+    }
+
+    static BackupFile readFrom(ByteReader in) {
+        TransferFile file = TransferFile.readFrom(in);
+        return new BackupFile(file.name(), file.byteCount(), in.readLong(), in.readInt());
+    }
+
+    void writeTo(ByteWriter out) {
+        new TransferFile(name, byteCount).writeTo(out);
+        out.writeLong(fingerprint).writeInt(checksum);
+    }
+
+    String getStoredName() {
+        return formatStem(name, fingerprint) + HexFormat.of().toHexDigits(checksum);
+    }
+
+    /** Copies this file from {@code directory} to {@code output}; the exception names it if it is not intact. */
+    void copyVerified(Path directory, OutputStream output) throws IOException {
+        Path path = directory.resolve(getStoredName());
+        requireSize(directory);
+        if (copyContent(path, output) != checksum) {
+            throw new DamagedStoreException(path + " fails its checksum");
+        }
+    }
+
+    void requireSize(Path directory) throws IOException {
+        Path path = directory.resolve(getStoredName());
+        if (!Files.exists(path)) {
+            throw new DamagedStoreException(path + " is missing");
+        }
+        if (Files.size(path) != byteCount) {
+            throw new DamagedStoreException(
+                    "%s has %d bytes, expected %d".formatted(path, Files.size(path), byteCount));
+        }
+    }
+}

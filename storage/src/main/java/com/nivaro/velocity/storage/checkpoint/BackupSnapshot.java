@@ -1,0 +1,56 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+import java.util.List;
+
+/** Hard links to the files of one checkpoint, which a node retains for a backup, and the sending end of their copy. */
+public final class BackupSnapshot {
+    private final PartitionStore store;
+    private final Path directory;
+    private final Pacer pacer;
+
+    BackupSnapshot(PartitionStore store, Path directory, Pacer pacer) {
+        this.store = store;
+        this.directory = directory;
+        this.pacer = pacer;
+    }
+
+    /** Adds the log entries that follow the checkpoint, and returns the size of all files. */
+    public long addEntries(List<byte[]> chunks) throws IOException {
+        ChunkFile.writeChunks(directory.resolve(BackupFile.ENTRIES_NAME), chunks, pacer);
+        return TransferFile.listFiles(directory).stream()
+                .mapToLong(TransferFile::byteCount)
+                .sum();
+    }
+
+    /** Serves one {@link BackupReceiver#receivePartition} call. {@code settings} go into the backup's catalog. */
+    public void sendFiles(InputStream input, OutputStream output, byte[] settings) throws IOException {
+        var stream = new TransferStream(input, output);
+        List<TransferFile> files = TransferFile.listFiles(directory);
+        var listing = new ByteWriter().writeByte(TransferStream.VERSION).writeSizedBytes(settings);
+        listing.writeVarLong(files.size());
+        for (TransferFile file : files) {
+            file.writeTo(listing);
+            listing.writeLong(BackupFile.computeFingerprint(directory.resolve(file.name()), pacer));
+        }
+        stream.sendMessage(listing.toByteArray());
+        var requests = new ByteReader(stream.receiveMessage());
+        for (TransferFile file : files) {
+            if (requests.readBoolean()) {
+                file.sendContent(stream, directory.resolve(file.name()), pacer);
+            }
+        }
+        if (!stream.receiveBoolean()) {
+            store.verifyChecksums();
+        }
+    }
+
+    public void deleteFiles() throws IOException {
+        Directories.deleteRecursively(directory);
+    }
+}
