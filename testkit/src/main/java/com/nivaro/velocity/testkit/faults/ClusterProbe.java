@@ -43,7 +43,7 @@ final class ClusterProbe implements AutoCloseable {
 
     /** Waits until every replica is verified and current. Throws {@link IllegalStateException} on a timeout. */
     void waitUntilRecovered() {
-        Duration timeout = BASE_RECOVERY_TIMEOUT.plusSeconds(measureDisk() / CLUSTER_BYTES_PER_RECOVERY_SECOND);
+        Duration timeout = getRecoveryTimeout();
         if (!waitForStatus(timeout, status -> findProblems(status).isEmpty())) {
             throw new IllegalStateException("the cluster has not recovered after %d s: %s"
                     .formatted(timeout.toSeconds(), String.join("; ", findProblems(lastStatus))));
@@ -53,13 +53,21 @@ final class ClusterProbe implements AutoCloseable {
 
     /** Waits until every partition is with its preferred owner. Throws {@link IllegalStateException} on a timeout. */
     void waitUntilOwnershipIsEven() {
+        waitUntilOwnershipIsEven(EVEN_OWNERSHIP_TIMEOUT);
+    }
+
+    /** As {@link #waitUntilOwnershipIsEven()}, within what {@code elapsed} has left of the recovery timeout. */
+    void waitUntilOwnershipIsRestored(Duration elapsed) {
+        waitUntilOwnershipIsEven(getRecoveryTimeout().minus(elapsed));
+    }
+
+    private void waitUntilOwnershipIsEven(Duration timeout) {
         Predicate<ClusterStatus.Partition> isEven =
                 partition -> partition.ownerNodeId() == getPreferredOwnerId(partition.partition());
-        if (!waitForStatus(
-                EVEN_OWNERSHIP_TIMEOUT, status -> status.partitions().stream().allMatch(isEven))) {
+        if (!waitForStatus(timeout, status -> status.partitions().stream().allMatch(isEven))) {
             throw new IllegalStateException("after %d s these partitions are not with their preferred owners: %s"
                     .formatted(
-                            EVEN_OWNERSHIP_TIMEOUT.toSeconds(),
+                            timeout.toSeconds(),
                             lastStatus.partitions().stream()
                                     .filter(isEven.negate())
                                     .toList()));
@@ -104,6 +112,10 @@ final class ClusterProbe implements AutoCloseable {
     @Override
     public void close() {
         client.close();
+    }
+
+    private Duration getRecoveryTimeout() {
+        return BASE_RECOVERY_TIMEOUT.plusSeconds(measureDisk() / CLUSTER_BYTES_PER_RECOVERY_SECOND);
     }
 
     private boolean waitForStatus(Duration timeout, Predicate<ClusterStatus> condition) {

@@ -30,7 +30,7 @@ public record FaultReport(
         List<Fault> faults,
         @Nullable LoadReport load) {
     static final String TABLE_HEADER =
-            "   time  fault                   node  owned  recovery s    gap ms       late     errors  details";
+            "   time  fault                   node  owned  recovery s  even s    gap ms       late     errors  details";
 
     private static final JsonMapper MAPPER = JsonMapper.builder()
             .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -42,7 +42,8 @@ public record FaultReport(
      * @param startSecond since the start of the measurement
      * @param ownedPartitionCount of the node, before the fault
      * @param recoverySeconds from the end of the fault until every replica was verified and current
-     * @param effect on the traffic, from the start of the fault until shortly after the recovery
+     * @param evenOwnershipSeconds from the end of the fault until every partition was with its preferred owner
+     * @param effect on the traffic, from the start of the fault until shortly after ownership was even
      */
     public record Fault(
             double startSecond,
@@ -52,16 +53,18 @@ public record FaultReport(
             String description,
             boolean missed,
             double recoverySeconds,
+            double evenOwnershipSeconds,
             LoadInterval effect) {
         String formatRow() {
             return String.format(
                     Locale.ROOT,
-                    "%7.1f  %-22s  %4d  %5d  %10.1f  %,8.0f  %,9d  %,9d  %s",
+                    "%7.1f  %-22s  %4d  %5d  %10.1f  %6.1f  %,8.0f  %,9d  %,9d  %s",
                     startSecond,
                     name,
                     nodeId,
                     ownedPartitionCount,
                     recoverySeconds,
+                    evenOwnershipSeconds,
                     effect.longestGapMs(),
                     effect.lateCount(),
                     effect.errorCount(),

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects one fault at a time under load, requires full recovery after each, and checks the history. The faults come in
+ * Injects one fault at a time under load, requires full recovery and even ownership after each, and checks the history. The faults come in
  * rounds, each a seeded permutation of the selected kinds.
  */
 public final class FaultSuite {
@@ -132,6 +132,8 @@ public final class FaultSuite {
             long endNanos = System.nanoTime();
             probe.waitUntilRecovered();
             double recoverySeconds = getSecondsSince(endNanos);
+            probe.waitUntilOwnershipIsRestored(Duration.ofNanos(System.nanoTime() - endNanos));
+            double evenOwnershipSeconds = getSecondsSince(endNanos);
             supervisor.superviseFor(SETTLING_TIME);
             probe.waitUntilRecovered();
             return new Fault(
@@ -142,6 +144,7 @@ public final class FaultSuite {
                     description,
                     injection.isMissed(),
                     recoverySeconds,
+                    evenOwnershipSeconds,
                     run.finishInterval());
         } catch (IllegalStateException failure) {
             throw new IllegalStateException(
