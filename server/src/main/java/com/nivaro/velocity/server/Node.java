@@ -2,7 +2,11 @@ package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
@@ -11,6 +15,7 @@ import com.nivaro.velocity.server.network.Acceptor;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.PeerAddresses;
+import com.nivaro.velocity.server.network.PeerMonitor;
 import com.nivaro.velocity.server.network.ShardThread;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.NodeRecovery;
@@ -106,6 +111,8 @@ public final class Node implements AutoCloseable {
     private void openResources() throws IOException {
         long startNanos = System.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+        List.of(RaftReplica.class, Shard.class, PartitionState.class, FrameType.class, ShardThread.class)
+                .forEach(ClassPreloader::loadPackage);
         NodeAddress self = config.layout().getNode(config.nodeId());
         NodeTls tls = config.tlsFiles() == null ? null : register(new NodeTls(config.tlsFiles(), self.host()));
         NodeIdentity identity = NodeIdentity.fromConfig(config);
@@ -121,6 +128,7 @@ public final class Node implements AutoCloseable {
                 config,
                 new NodeHello(config, identity.computeClusterFingerprint()),
                 new PeerAddresses(config.layout().getNodes()),
+                new PeerMonitor(),
                 tls);
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
         startPeriodicTasks(monitor, context, storage);
@@ -137,6 +145,7 @@ public final class Node implements AutoCloseable {
         }
         register(new Acceptor(context, shards, transfers::serveTransfer)).startListening();
         shards.forEach(ShardThread::startThread);
+        startPeerMonitor(context.peerMonitor());
         register(startGateway(self, tls));
         LOGGER.info(
                 "node {} listens on {} with {} shards; start-up took {} ms",
@@ -195,6 +204,15 @@ public final class Node implements AutoCloseable {
         if (config.pinsThreads()) {
             repeatTask.accept(new ThreadPinner(config.shardCount())::pinThreads, SLOW_TASK_INTERVAL);
         }
+    }
+
+    /** It has its own thread, because the other periodic tasks can block. */
+    private void startPeerMonitor(PeerMonitor monitor) {
+        ScheduledExecutorService scheduler =
+                register(Executors.newSingleThreadScheduledExecutor(NodeThreads.createFactory("peer-monitor")));
+        Runnable check = () -> monitor.checkPeers(nodeId -> shards.forEach(shard -> shard.suspectNode(nodeId)));
+        scheduler.scheduleWithFixedDelay(
+                () -> FatalErrors.runOrHalt(check), 0, PeerMonitor.CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
     }
 
     private void handOverPartitions() {

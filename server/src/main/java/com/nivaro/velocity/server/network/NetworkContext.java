@@ -9,4 +9,5 @@ public record NetworkContext(
         NodeConfig config,
         NodeHello hello,
         PeerAddresses addresses,
+        PeerMonitor peerMonitor,
         @Nullable NodeTls tls) {}

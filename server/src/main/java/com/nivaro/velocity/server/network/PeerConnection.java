@@ -9,14 +9,17 @@ final class PeerConnection extends FrameHandler {
     private static final int MAX_FRAME_BYTES = 8 << 20;
 
     private final Shard shard;
+    private final SilenceDetector detector;
 
-    PeerConnection(Channel channel, FrameBuffer frames, Shard shard) {
+    PeerConnection(Channel channel, FrameBuffer frames, Shard shard, SilenceDetector detector) {
         super(channel, frames, MAX_FRAME_BYTES);
         this.shard = shard;
+        this.detector = detector;
     }
 
     @Override
     void receiveFrame(ByteReader frame) {
+        detector.recordInput();
         shard.receivePeerFrame(frame);
     }
 }

@@ -120,6 +120,11 @@ public final class ShardThread implements ShardHost {
         return servingUntilNanos - System.nanoTime() > 0;
     }
 
+    /** Starts a PreVote for the partitions that {@code nodeId} owns, which fails if another replica still hears it. */
+    public void suspectNode(int nodeId) {
+        executeTask(() -> getShard().onPeerDisconnected(nodeId));
+    }
+
     /** Hands ownership over, and returns a future of whether the shard still owns a partition. May be repeated. */
     public CompletableFuture<Boolean> handOverPartitions() {
         return CompletableFuture.supplyAsync(
@@ -204,7 +209,8 @@ public final class ShardThread implements ShardHost {
             }
             channel.closeFuture().addListener(closed -> incomingPeerChannels.remove(peer, channel));
             Sockets.sendBuffer(channel, NodeHello.createAcceptance());
-            return new PeerConnection(channel, frames, getShard());
+            return new PeerConnection(
+                    channel, frames, getShard(), context.peerMonitor().getDetector(nodeId));
         });
     }
 

@@ -1,0 +1,52 @@
+package com.nivaro.velocity.server.network;
+
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntConsumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Watches the input from other nodes across all shards. One shard can stall on a healthy node, so its partitions wait
+ * for the election timeout; a node that falls silent on every shard is suspected much sooner.
+ */
+public final class PeerMonitor {
+    public static final Duration CHECK_INTERVAL = Duration.ofMillis(5);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerMonitor.class);
+
+    /** A later check means that this node was paused, which is not the peer's silence. */
+    private static final long MAX_STEP_NANOS = 2 * CHECK_INTERVAL.toNanos();
+
+    private final Map<Integer, SilenceDetector> detectorsByNodeId = new ConcurrentHashMap<>();
+    private long lastCheckNanos = System.nanoTime();
+
+    /** Passes each newly suspected node to {@code suspicionListener}. Called every {@link #CHECK_INTERVAL}. */
+    public void checkPeers(IntConsumer suspicionListener) {
+        long nowNanos = System.nanoTime();
+        long elapsedNanos = Math.min(nowNanos - lastCheckNanos, MAX_STEP_NANOS);
+        lastCheckNanos = nowNanos;
+        detectorsByNodeId.forEach((nodeId, detector) -> {
+            if (detector.advanceTime(elapsedNanos)) {
+                suspicionListener.accept(nodeId);
+                LOGGER.debug(
+                        "suspecting node {} after {} ms of silence",
+                        nodeId,
+                        TimeUnit.NANOSECONDS.toMillis(detector.getSilenceNanos()));
+            }
+        });
+    }
+
+    /** Thread-safe. */
+    SilenceDetector getDetector(int nodeId) {
+        return detectorsByNodeId.computeIfAbsent(nodeId, _ -> new SilenceDetector());
+    }
+
+    /** Thread-safe. */
+    boolean isReachable(int nodeId) {
+        SilenceDetector detector = detectorsByNodeId.get(nodeId);
+        return detector != null && detector.isReachable();
+    }
+}
