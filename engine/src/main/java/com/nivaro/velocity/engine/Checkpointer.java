@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.processor.CheckpointCut;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
@@ -85,6 +86,11 @@ final class Checkpointer {
             unwritten = null;
             storage.writeCheckpoint(checkpoint.point(), checkpoint.cut(), () -> completeCheckpoint(checkpoint.point()));
         }
+    }
+
+    void refuseWaiters(VelocityException reason) {
+        waiters.forEach(waiter -> waiter.request().refuse(reason));
+        waiters.clear();
     }
 
     /** Returns whether no checkpoint is running or awaited. */

@@ -2,8 +2,9 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** Forwards an owner's committed deltas to the owners of their partitions, and trims those that are committed there. */
@@ -20,7 +21,7 @@ final class DeltaSender {
 
     /** The progress of one destination partition. */
     private static final class Destination {
-        int replicaIndex;
+        int nodeId;
         long sentSequence;
         long acknowledgedSequence;
         long lastProgressNanos;
@@ -50,8 +51,8 @@ final class DeltaSender {
         destinations = new Destination[context.getLayout().getPartitionCount()];
         for (int partition = 0; partition < destinations.length; partition++) {
             Destination destination = new Destination();
-            destination.replicaIndex = context.findReplicaIndex(
-                    partition, context.getLayout().getPreferredOwner(partition).id());
+            destination.nodeId =
+                    context.getLayout().getPreferredOwner(partition).id();
             destination.sentSequence = state.getTrimmedSequence(partition);
             destination.acknowledgedSequence = destination.sentSequence;
             destination.resumeNanos = nowNanos;
@@ -74,19 +75,19 @@ final class DeltaSender {
             destination.probing = false;
             trimPending = true;
         }
-        if (fromNodeId != getNodeId(partition)) {
+        if (fromNodeId != destination.nodeId) {
             return;
         }
-        int ownerIndex = context.findReplicaIndex(partition, acknowledgement.ownerNodeId());
-        boolean ownerReachable = ownerIndex >= 0
-                && (ownerIndex == destination.replicaIndex
+        int ownerNodeId = acknowledgement.ownerNodeId();
+        boolean ownerReachable = context.getLayout().findNode(ownerNodeId) != null
+                && (ownerNodeId == destination.nodeId
                         || (nowNanos >= destination.relayUntilNanos
-                                && context.messenger().isWritable(acknowledgement.ownerNodeId())));
+                                && context.messenger().isWritable(ownerNodeId)));
         if (acknowledgement.refused()) {
-            rewind(destination, ownerReachable ? ownerIndex : destination.replicaIndex + 1, nowNanos);
-        } else if (ownerReachable && ownerIndex != destination.replicaIndex) {
+            rewind(destination, ownerReachable ? ownerNodeId : findNextHolder(partition), nowNanos);
+        } else if (ownerReachable && ownerNodeId != destination.nodeId) {
             // Sending again keeps new batches from overtaking the relayed ones.
-            rewind(destination, ownerIndex, nowNanos);
+            rewind(destination, ownerNodeId, nowNanos);
         }
     }
 
@@ -129,12 +130,12 @@ final class DeltaSender {
         if (unacknowledgedCount == 0) {
             destination.lastProgressNanos = nowNanos;
         }
-        int nodeId = getNodeId(partition);
+        int nodeId = destination.nodeId;
         if (!context.messenger().isWritable(nodeId)) {
-            rewind(destination, destination.replicaIndex + 1, nowNanos);
+            rewind(destination, findNextHolder(partition), nowNanos);
         } else if (nowNanos - destination.lastProgressNanos > ACKNOWLEDGEMENT_TIMEOUT_NANOS) {
             destination.relayUntilNanos = nowNanos + RELAY_PERIOD_NANOS;
-            rewind(destination, destination.replicaIndex + 1, nowNanos);
+            rewind(destination, findNextHolder(partition), nowNanos);
         } else if (destination.sentSequence < lastSequence
                 && unacknowledgedCount < (destination.probing ? 1 : MAX_UNACKNOWLEDGED_DELTAS)) {
             ByteWriter body = context.messenger().beginMessage(PeerMessageType.DELTA_BATCH, nodeId, partition);
@@ -144,15 +145,15 @@ final class DeltaSender {
         }
     }
 
-    private int getNodeId(int partition) {
-        return context.getLayout()
-                .getReplicas(partition)
-                .get(destinations[partition].replicaIndex)
-                .id();
+    /** Returns the replica after the one in use, or the first if that one has left the map. */
+    private int findNextHolder(int partition) {
+        List<NodeAddress> holders = context.getLayout().getHolders(partition);
+        int index = holders.stream().map(NodeAddress::id).toList().indexOf(destinations[partition].nodeId);
+        return holders.get((index + 1) % holders.size()).id();
     }
 
-    private static void rewind(Destination destination, int replicaIndex, long nowNanos) {
-        destination.replicaIndex = replicaIndex % ClusterLayout.ZONE_COUNT;
+    private static void rewind(Destination destination, int nodeId, long nowNanos) {
+        destination.nodeId = nodeId;
         destination.sentSequence = destination.acknowledgedSequence;
         destination.resumeNanos = nowNanos + RETRY_DELAY_NANOS;
         destination.probing = true;

@@ -15,7 +15,7 @@ enum PeerMessageType {
     DELTA_ACKNOWLEDGEMENT(4),
     /** From a shard to a source's replica: incarnation, round, and the destination partitions on that shard. */
     SOURCE_PROOF_REQUEST(5),
-    /** The reply: incarnation, round, source, its offset, and per destination its last and trimmed sequence. */
+    /** The reply: incarnation, round, source, its offset, and each destination with its last and trimmed sequence. */
     SOURCE_PROOF(6),
     /** A {@link #DELTA_BATCH} that a follower passes to its owner. The follower acknowledges it, not the owner. */
     RELAYED_DELTA_BATCH(7);

@@ -6,11 +6,13 @@ import com.nivaro.velocity.protocol.ByteWriter;
 /** Frames messages to partition replicas on any node, this one included. One message is open at a time. */
 final class PeerMessenger {
     private final ShardConfig config;
+    private final LayoutHolder layoutHolder;
     private final ShardHost host;
     private ByteWriter openWriter = new ByteWriter(0);
     private int openPrefixOffset;
 
-    PeerMessenger(ShardConfig config, ShardHost host) {
+    PeerMessenger(ShardConfig config, LayoutHolder layoutHolder, ShardHost host) {
+        this.layoutHolder = layoutHolder;
         this.config = config;
         this.host = host;
     }
@@ -37,7 +39,7 @@ final class PeerMessenger {
 
     private ByteWriter beginFrame(PeerMessageType type, int fromNodeId, int toNodeId, int partition) {
         openWriter = toNodeId == config.nodeId()
-                ? host.getShardBuffer(config.layout().getShardIndex(partition, toNodeId, config.shardCount()))
+                ? host.getShardBuffer(layoutHolder.getLayout().getShardIndex(partition, toNodeId, config.shardCount()))
                 : host.getPeerBuffer(toNodeId);
         openPrefixOffset = openWriter.beginLengthPrefix();
         return openWriter.writeByte(type.code).writeVarLong(fromNodeId).writeVarLong(partition);

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.PreparedRead;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -54,7 +55,7 @@ final class ReadQueue {
     private int pendingWeight;
 
     private long lastScanNanos;
-    private boolean closed;
+    private @Nullable VelocityException refusal;
 
     ReadQueue(
             ShardContext context,
@@ -74,8 +75,8 @@ final class ReadQueue {
 
     /** {@code nowNanos} must have been read after the request arrived, or the staleness would be understated. */
     void receiveRead(FrameType type, Request request, ByteReader body, long nowNanos) {
-        if (closed) {
-            refuseWhileClosed(request);
+        if (refusal != null) {
+            request.refuse(refusal);
             return;
         }
         if (pendingWeight >= context.config().options().maxPendingRequests()) {
@@ -117,16 +118,16 @@ final class ReadQueue {
         return waitingReads.isEmpty() ? Shard.NO_DEADLINE : nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
     }
 
-    /** Refuses all reads from now on, because the state is about to be replaced. */
-    void close() {
-        closed = true;
-        waitingReads.forEach(read -> refuseWhileClosed(read.request));
+    /** Refuses all reads from now on, because the state is about to be replaced or removed. */
+    void close(VelocityException reason) {
+        refusal = reason;
+        waitingReads.forEach(read -> read.request.refuse(reason));
         waitingReads.clear();
     }
 
     /** Returns whether every kind of key has been proven current within {@code maxStalenessNanos}. */
     boolean isCurrent(long maxStalenessNanos, long nowNanos) {
-        return !closed
+        return refusal == null
                 && isWithin(primaryFreshness, maxStalenessNanos, nowNanos)
                 && isWithin(secondaryFreshness, maxStalenessNanos, nowNanos);
     }
@@ -157,8 +158,8 @@ final class ReadQueue {
         pendingWeight += read.weight;
         storage.readRecords(List.of(read.prepared.getRecordKeys()), records -> {
             pendingWeight -= read.weight;
-            if (closed) {
-                refuseWhileClosed(read.request);
+            if (refusal != null) {
+                read.request.refuse(refusal);
                 return;
             }
             read.checkpointedRecords = records;
@@ -191,9 +192,5 @@ final class ReadQueue {
         }
         long freshNanos = freshness.getFreshInstantNanos();
         return freshNanos != Freshness.NEVER && nowNanos - freshNanos <= maxStalenessNanos;
-    }
-
-    private static void refuseWhileClosed(Request request) {
-        request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer");
     }
 }

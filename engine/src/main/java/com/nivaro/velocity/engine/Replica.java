@@ -9,10 +9,11 @@ import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.raft.Member;
+import com.nivaro.velocity.raft.Membership;
 import com.nivaro.velocity.raft.RaftHost;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ final class Replica implements RaftHost, AutoCloseable {
 
     private final ShardContext context;
     private final int partition;
-    private final PartitionStorage storage;
+    private final TrackedStorage storage;
     private final RaftReplica raft;
     private final SourceProofResponder sourceProofResponder;
     private final DeltaAcknowledger deltaAcknowledger;
@@ -46,19 +47,16 @@ final class Replica implements RaftHost, AutoCloseable {
     private int fetchSourceNodeId = NodeAddress.NO_NODE;
     private boolean fetchRunning;
     private long nextSweepNanos;
+    private long appliedBytes;
 
     Replica(ShardContext context, RecoveredPartition recovered, long nowNanos) {
         this.context = context;
         partition = recovered.partition();
-        storage = recovered.storage();
+        storage = new TrackedStorage(recovered.storage());
         state = recovered.checkpoint().state();
-        List<Member> voters = context.getLayout().getReplicas(partition).stream()
-                .map(node -> new Member(node.id(), node.zone()))
-                .toList();
         raft = new RaftReplica(
                 context.config().nodeId(),
-                voters,
-                context.getLayout().getPreferredOwner(partition).id(),
+                Membership.fromLayout(context.getLayout(), partition),
                 recovered.checkpoint().point(),
                 recovered.log(),
                 storage.getLog(),
@@ -207,6 +205,24 @@ final class Replica implements RaftHost, AutoCloseable {
         backupRecorder.receiveStep(request, body, nowNanos);
     }
 
+    /** Answers every waiting request with a retryable error. The replica gets no more input and is not polled again. */
+    void beginRemoval() {
+        VelocityException reason = new VelocityException(
+                ErrorCode.WRONG_SHARD, "partition=%d has moved to another node".formatted(partition));
+        onOwnerChanged(NodeAddress.NO_NODE, raft.getEpoch());
+        reads.close(reason);
+        checkpointer.refuseWaiters(reason);
+        backupRecorder.abortRecording("it has moved to another node");
+    }
+
+    boolean isStorageIdle() {
+        return storage.isIdle();
+    }
+
+    ReplicaReport getReport() {
+        return new ReplicaReport(partition, raft.getCompletedTargetVersion(), appliedBytes);
+    }
+
     boolean isServing(long nowNanos) {
         return raft.getOwnerNodeId() != NodeAddress.NO_NODE
                 && context.clock().isKnown()
@@ -246,6 +262,7 @@ final class Replica implements RaftHost, AutoCloseable {
 
     @Override
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
+        appliedBytes += payload.length;
         backupRecorder.recordEntry(index, epoch, payload, offset);
         if (owner == null) {
             state.applyEntry(epoch, payload, offset, null);
@@ -297,7 +314,8 @@ final class Replica implements RaftHost, AutoCloseable {
         int sourceNodeId = fetchSourceNodeId;
         fetchSourceNodeId = NodeAddress.NO_NODE;
         fetchRunning = true;
-        reads.close();
+        reads.close(new VelocityException(
+                ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer"));
         storage.fetchCheckpoint(sourceNodeId, raft.getAppliedIndex() + 1, this::completeFetch);
     }
 

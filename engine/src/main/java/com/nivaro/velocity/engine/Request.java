@@ -3,10 +3,15 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.function.Consumer;
 
 /** The envelope of a client request, which gets exactly one response. */
 record Request(ClientSession session, long id, long deadlineNanos) {
+    void refuse(VelocityException reason) {
+        refuse(reason.getCode(), String.valueOf(reason.getMessage()));
+    }
+
     void refuse(ErrorCode code, String message) {
         Responses.writeError(session.getResponseBuffer(), id, code, message);
     }

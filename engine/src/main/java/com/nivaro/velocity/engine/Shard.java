@@ -1,16 +1,18 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.raft.Membership;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -28,11 +30,13 @@ public final class Shard implements AutoCloseable {
 
     private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+    private record Removal(Replica replica, Runnable onClosed) {}
+
     private final ShardContext context;
     private final ShardHost host;
     private final List<Replica> replicas = new ArrayList<>();
     private final @Nullable Replica[] replicasByPartition;
-    private final int[] nodeIds;
+    private final List<Removal> removals = new ArrayList<>();
     private long nextClockNanos;
     private long requestCount;
 
@@ -45,17 +49,12 @@ public final class Shard implements AutoCloseable {
         this.host = host;
         long nowNanos = host.getMonotonicNanos();
         SplittableRandom random = new SplittableRandom(config.randomSeed());
-        PeerMessenger messenger = new PeerMessenger(config, host);
-        SourceProofRounds rounds = new SourceProofRounds(config, messenger, random.nextLong(), nowNanos);
-        context = new ShardContext(config, host, messenger, new ClusterClock(nowNanos), rounds, random);
+        LayoutHolder layoutHolder = new LayoutHolder(config.layout());
+        PeerMessenger messenger = new PeerMessenger(config, layoutHolder, host);
+        SourceProofRounds rounds = new SourceProofRounds(config, layoutHolder, messenger, random.nextLong(), nowNanos);
+        context = new ShardContext(config, layoutHolder, host, messenger, new ClusterClock(nowNanos), rounds, random);
         replicasByPartition = new Replica[config.layout().getPartitionCount()];
-        for (RecoveredPartition recovered : partitions) {
-            Replica replica = new Replica(context, recovered, nowNanos);
-            replicasByPartition[recovered.partition()] = replica;
-            replicas.add(replica);
-        }
-        replicas.sort(Comparator.comparingInt(Replica::getPartition));
-        nodeIds = config.layout().getNodes().stream().mapToInt(NodeAddress::id).toArray();
+        partitions.forEach(this::addReplica);
         nextClockNanos = nowNanos;
     }
 
@@ -97,14 +96,15 @@ public final class Shard implements AutoCloseable {
                     throw new MalformedDataException("frame type %s is not a request".formatted(type));
             }
         } catch (VelocityException exception) {
-            request.refuse(exception.getCode(), String.valueOf(exception.getMessage()));
+            request.refuse(exception);
         } catch (MalformedDataException exception) {
             request.refuse(ErrorCode.INVALID_INPUT, "malformed request: " + exception.getMessage());
         }
     }
 
     /**
-     * Handles one frame from another node or shard, without its length prefix, and keeps no reference to it.
+     * Handles one frame from another node or shard, without its length prefix, and keeps no reference to it. A frame
+     * from an unknown node or for an absent replica is dropped: the sender has another version of the map.
      *
      * @throws MalformedDataException if the frame is invalid; the host closes the connection
      */
@@ -112,28 +112,73 @@ public final class Shard implements AutoCloseable {
         PeerMessageType type = PeerMessageType.read(frame);
         int fromNodeId = frame.readVarInt();
         int partition = context.readPartition(frame);
-        if (Arrays.binarySearch(nodeIds, fromNodeId) < 0) {
-            throw new MalformedDataException("node id=%d is not in the cluster".formatted(fromNodeId));
+        ClusterLayout layout = context.getLayout();
+        if (layout.findNode(fromNodeId) == null) {
+            return;
         }
         Replica replica = replicasByPartition[partition];
         if (replica == null) {
-            requireReplicaIndex(partition, context.config().nodeId());
-            context.messenger().sendMessage(type, fromNodeId, context.config().nodeId(), partition, frame);
+            ShardConfig config = context.config();
+            if (layout.hasReplica(partition, config.nodeId())
+                    && layout.getShardIndex(partition, config.nodeId(), config.shardCount()) != config.shardIndex()) {
+                context.messenger().sendMessage(type, fromNodeId, config.nodeId(), partition, frame);
+            }
             return;
         }
         switch (type) {
             case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, getInputNanos());
             case CLOCK ->
-                context.clock()
-                        .addSample(
-                                requireReplicaIndex(partition, fromNodeId), frame.readLong(), host.getMonotonicNanos());
+                context.clock().addSample(layout.getZoneIndex(fromNodeId), frame.readLong(), host.getMonotonicNanos());
             case DELTA_BATCH, RELAYED_DELTA_BATCH ->
                 replica.receiveDeltaBatch(
                         fromNodeId, type == PeerMessageType.RELAYED_DELTA_BATCH, frame, getInputNanos());
             case DELTA_ACKNOWLEDGEMENT -> replica.receiveDeltaAcknowledgement(fromNodeId, frame, getInputNanos());
             case SOURCE_PROOF_REQUEST -> replica.getSourceProofResponder().receiveRequest(fromNodeId, frame);
-            case SOURCE_PROOF -> context.sourceProofRounds().receiveProof(context, frame, replicas, getInputNanos());
+            case SOURCE_PROOF ->
+                context.sourceProofRounds()
+                        .receiveProof(context, fromNodeId, frame, replicasByPartition, getInputNanos());
         }
+    }
+
+    /**
+     * Adopts a newer cluster map, which must be durable on this node; an older one is ignored. The host then adds and
+     * removes replicas to match it.
+     */
+    public void updateLayout(ClusterLayout layout) {
+        if (context.layoutHolder().updateLayout(layout)) {
+            replicas.forEach(
+                    replica -> replica.getRaft().setMembership(Membership.fromLayout(layout, replica.getPartition())));
+        }
+    }
+
+    /** Starts a replica. An empty one becomes a learner, and fills itself from its peers. */
+    public void addReplica(RecoveredPartition recovered) {
+        if (replicasByPartition[recovered.partition()] != null) {
+            throw new IllegalStateException("partition=%d already has a replica here".formatted(recovered.partition()));
+        }
+        Replica replica = new Replica(context, recovered, host.getMonotonicNanos());
+        replicasByPartition[recovered.partition()] = replica;
+        replicas.add(replica);
+        replicas.sort(Comparator.comparingInt(Replica::getPartition));
+    }
+
+    /**
+     * Stops a replica and refuses its waiting requests retryably. {@code onClosed} runs in a later poll, once no
+     * lookup, checkpoint or checkpoint copy uses its files. Its last log writes and reads may still be in progress.
+     */
+    public void removeReplica(int partition, Runnable onClosed) {
+        Replica replica = replicasByPartition[partition];
+        if (replica == null) {
+            throw new IllegalStateException("partition=%d has no replica here".formatted(partition));
+        }
+        replicasByPartition[partition] = null;
+        replicas.remove(replica);
+        replica.beginRemoval();
+        removals.add(new Removal(replica, onClosed));
+    }
+
+    public List<ReplicaReport> getReplicaReports() {
+        return replicas.stream().map(Replica::getReport).toList();
     }
 
     /** Reports that this shard's log writes are durable through {@code sequence}. */
@@ -158,11 +203,14 @@ public final class Shard implements AutoCloseable {
     public long poll() {
         long nowNanos = host.getMonotonicNanos();
         inputNanosValid = false;
+        if (!removals.isEmpty()) {
+            closeRemovedReplicas();
+        }
         if (nowNanos >= nextClockNanos) {
             sendClock();
             nextClockNanos = getNextMultiple(nowNanos, CLOCK_INTERVAL_NANOS);
         }
-        long deadline = Math.min(nextClockNanos, context.sourceProofRounds().poll(nowNanos));
+        long deadline = Math.min(nextClockNanos, context.sourceProofRounds().poll(replicas, nowNanos));
         for (Replica replica : replicas) {
             deadline = Math.min(deadline, replica.poll(nowNanos));
         }
@@ -180,10 +228,13 @@ public final class Shard implements AutoCloseable {
                 .toList();
     }
 
-    /** Returns whether every replica knows its owner and has recently been proven current. */
+    /** Returns whether every replica, except one that is moving here, knows its owner and is proven current. */
     public boolean isServing() {
         long nowNanos = host.getMonotonicNanos();
-        return replicas.stream().allMatch(replica -> replica.isServing(nowNanos));
+        return replicas.stream()
+                .filter(replica -> context.getLayout().getReplicas(replica.getPartition()).stream()
+                        .anyMatch(node -> node.id() == context.config().nodeId()))
+                .allMatch(replica -> replica.isServing(nowNanos));
     }
 
     /** Hands ownership over to other nodes and stops seeking it. */
@@ -199,6 +250,7 @@ public final class Shard implements AutoCloseable {
     @Override
     public void close() {
         replicas.forEach(Replica::close);
+        removals.forEach(removal -> removal.replica().close());
     }
 
     private long getInputNanos() {
@@ -218,19 +270,20 @@ public final class Shard implements AutoCloseable {
         return replica;
     }
 
-    private int requireReplicaIndex(int partition, int nodeId) {
-        int index = context.findReplicaIndex(partition, nodeId);
-        if (index < 0) {
-            throw new MalformedDataException(
-                    "node id=%d holds no replica of partition=%d".formatted(nodeId, partition));
+    private void closeRemovedReplicas() {
+        for (Removal removal : List.copyOf(removals)) {
+            if (removal.replica().isStorageIdle()) {
+                removals.remove(removal);
+                removal.replica().close();
+                removal.onClosed().run();
+            }
         }
-        return index;
     }
 
     /** Samples go to every replica, this one included, because shard counts can differ between nodes. */
     private void sendClock() {
         for (Replica replica : replicas) {
-            for (NodeAddress node : context.getLayout().getReplicas(replica.getPartition())) {
+            for (NodeAddress node : context.getLayout().getHolders(replica.getPartition())) {
                 context.messenger()
                         .beginMessage(PeerMessageType.CLOCK, node.id(), replica.getPartition())
                         .writeLong(host.getWallMillis());

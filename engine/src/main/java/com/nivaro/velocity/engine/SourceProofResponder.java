@@ -50,7 +50,7 @@ final class SourceProofResponder {
             body.writeLong(request.incarnation()).writeLong(request.round());
             body.writeVarLong(partition).writeVarLong(state.getOffset());
             for (int destination : request.destinations()) {
-                body.writeVarLong(state.getLastDeltaSequence(destination));
+                body.writeVarLong(destination).writeVarLong(state.getLastDeltaSequence(destination));
                 body.writeVarLong(state.getTrimmedSequence(destination));
             }
             context.messenger().endMessage();

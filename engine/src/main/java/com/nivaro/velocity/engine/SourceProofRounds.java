@@ -2,33 +2,44 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Asks every partition's replica in this zone how many deltas it has produced for the partitions of this shard. A
- * round's number is the monotonic instant at which it started.
+ * Asks every partition's replica in this zone how many deltas it has produced for the partitions of this shard. While
+ * that replica is silent, because it is down or has moved, one of the others is asked too. A round's number is the
+ * monotonic instant at which it started.
  */
 final class SourceProofRounds {
     private static final long REQUESTED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long BACKGROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+    private static final long ANSWERED = Long.MAX_VALUE;
 
-    private final ClusterLayout layout;
+    private final LayoutHolder layoutHolder;
     private final PeerMessenger messenger;
-    private final List<Integer> destinations;
     private final int zoneIndex;
     private final long incarnation;
+
+    /** By source: the first round since this zone's replica last answered. */
+    private final long[] unansweredRounds;
+
     private long lastStartNanos;
+    private int fallbackCount;
     private boolean requested;
 
-    SourceProofRounds(ShardConfig config, PeerMessenger messenger, long incarnation, long nowNanos) {
+    SourceProofRounds(
+            ShardConfig config, LayoutHolder layoutHolder, PeerMessenger messenger, long incarnation, long nowNanos) {
+        this.layoutHolder = layoutHolder;
         this.messenger = messenger;
         this.incarnation = incarnation;
-        layout = config.layout();
-        destinations = layout.getPartitions(config.nodeId(), config.shardIndex(), config.shardCount());
-        zoneIndex = destinations.isEmpty()
-                ? 0
-                : layout.getReplicas(destinations.getFirst()).indexOf(layout.getNode(config.nodeId()));
+        ClusterLayout layout = config.layout();
+        zoneIndex = layout.findNode(config.nodeId()) == null ? 0 : layout.getZoneIndex(config.nodeId());
+        unansweredRounds = new long[layout.getPartitionCount()];
+        Arrays.fill(unansweredRounds, ANSWERED);
         lastStartNanos = nowNanos;
     }
 
@@ -37,39 +48,69 @@ final class SourceProofRounds {
         return lastStartNanos + 1;
     }
 
-    /** Starts a round if one is due, and returns the next deadline. */
-    long poll(long nowNanos) {
-        if (destinations.isEmpty()) {
+    /** Starts a round for this shard's {@code replicas} if one is due, and returns the next deadline. */
+    long poll(List<Replica> replicas, long nowNanos) {
+        if (replicas.isEmpty()) {
             return Shard.NO_DEADLINE;
         }
         if (nowNanos >= getNextStartNanos()) {
             lastStartNanos = nowNanos;
             requested = false;
-            for (int source = 0; source < layout.getPartitionCount(); source++) {
-                int nodeId = layout.getReplicas(source).get(zoneIndex).id();
-                messenger
-                        .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, nodeId, source)
-                        .writeLong(incarnation)
-                        .writeLong(nowNanos)
-                        .writeList(destinations, (destination, writer) -> writer.writeVarLong(destination));
-                messenger.endMessage();
+            fallbackCount++;
+            ClusterLayout layout = layoutHolder.getLayout();
+            for (int source = 0; source < unansweredRounds.length; source++) {
+                NodeAddress zoneReplica = layout.getReplicas(source).get(zoneIndex);
+                sendRequest(zoneReplica.id(), source, replicas);
+                unansweredRounds[source] = Math.min(unansweredRounds[source], nowNanos);
+                if (nowNanos - unansweredRounds[source] > SILENCE_TIMEOUT_NANOS) {
+                    List<NodeAddress> others = layout.getHolders(source).stream()
+                            .filter(node -> !node.equals(zoneReplica))
+                            .toList();
+                    sendRequest(
+                            others.get(Math.floorMod(fallbackCount, others.size()))
+                                    .id(),
+                            source,
+                            replicas);
+                }
             }
         }
         return getNextStartNanos();
     }
 
-    /** Passes a {@link PeerMessageType#SOURCE_PROOF} to {@code replicas}, which are this shard's in rising order. */
-    void receiveProof(ShardContext context, ByteReader body, List<Replica> replicas, long nowNanos) {
+    /** Passes a {@link PeerMessageType#SOURCE_PROOF} to the destinations that are still on this shard. */
+    void receiveProof(
+            ShardContext context,
+            int fromNodeId,
+            ByteReader body,
+            @Nullable Replica[] replicasByPartition,
+            long nowNanos) {
         if (body.readLong() != incarnation) {
             return;
         }
         long round = body.readLong();
         int source = context.readPartition(body);
         long sourceOffset = body.readVarLong();
-        for (Replica replica : replicas) {
-            replica.getReads().addSourceProof(source, round, sourceOffset, body.readVarLong());
-            replica.skipLostDeltas(source, body.readVarLong(), nowNanos);
+        if (context.getLayout().getReplicas(source).get(zoneIndex).id() == fromNodeId) {
+            unansweredRounds[source] = ANSWERED;
         }
+        while (body.hasRemaining()) {
+            Replica replica = replicasByPartition[context.readPartition(body)];
+            long lastSequence = body.readVarLong();
+            long trimmedSequence = body.readVarLong();
+            if (replica != null) {
+                replica.getReads().addSourceProof(source, round, sourceOffset, lastSequence);
+                replica.skipLostDeltas(source, trimmedSequence, nowNanos);
+            }
+        }
+    }
+
+    private void sendRequest(int nodeId, int source, List<Replica> destinations) {
+        messenger
+                .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, nodeId, source)
+                .writeLong(incarnation)
+                .writeLong(lastStartNanos)
+                .writeList(destinations, (destination, writer) -> writer.writeVarLong(destination.getPartition()));
+        messenger.endMessage();
     }
 
     private long getNextStartNanos() {

@@ -40,6 +40,7 @@ public final class ClusterLayout {
     private final List<String> zones;
     private final List<List<NodeAddress>> replicas;
     private final List<List<NodeAddress>> targetReplicas;
+    private final List<List<NodeAddress>> holders;
 
     /**
      * Computes the initial map. Partitions are assigned to the nodes of each zone in turn, in runs of three, which
@@ -73,6 +74,7 @@ public final class ClusterLayout {
                 placements.stream().map(each -> resolveNodes(each.replicas())).toList();
         targetReplicas =
                 placements.stream().map(each -> resolveNodes(each.targets())).toList();
+        holders = placements.stream().map(each -> getNodes(each.listHolders())).toList();
         if (placements.stream().anyMatch(each -> each.preferredZoneIndex() >= ZONE_COUNT)) {
             throw new IllegalArgumentException("a preferred zone index is outside 0 to 2");
         }
@@ -176,14 +178,19 @@ public final class ClusterLayout {
         return getPlacement(partition).isMoving();
     }
 
-    /** Returns whether {@code nodeId} is a current or a target replica. */
+    /** Returns the target version of the last completed move, or 0 if there was none. */
+    public long getCompletedTargetVersion(int partition) {
+        return getPlacement(partition).completedVersion();
+    }
+
+    /** Returns the current replicas, then the targets, then the targets that were replaced during this move. */
+    public List<NodeAddress> getHolders(int partition) {
+        return holders.get(getIndex(partition));
+    }
+
+    /** Returns whether {@code nodeId} is among {@link #getHolders}. */
     public boolean hasReplica(int partition, int nodeId) {
-        for (int zoneIndex = 0; zoneIndex < ZONE_COUNT; zoneIndex++) {
-            if (getPlacement(partition).getLocation(zoneIndex, nodeId).nodeId() == nodeId) {
-                return true;
-            }
-        }
-        return false;
+        return getPlacement(partition).findLocation(nodeId) != null;
     }
 
     /** Returns one of the target replicas. */
@@ -193,13 +200,8 @@ public final class ClusterLayout {
 
     /** Returns the number that selects a replica's shard. It does not change while the replica is on that node. */
     public int getShardSlot(int partition, int nodeId) {
-        for (int zoneIndex = 0; zoneIndex < ZONE_COUNT; zoneIndex++) {
-            Location location = getPlacement(partition).getLocation(zoneIndex, nodeId);
-            if (location.nodeId() == nodeId) {
-                return location.shardSlot();
-            }
-        }
-        return 0;
+        Location location = getPlacement(partition).findLocation(nodeId);
+        return location == null ? 0 : location.shardSlot();
     }
 
     /** Returns the shard of {@code partition} on a node with {@code shardCount} shards; 0 if it has no replica. */
@@ -207,7 +209,7 @@ public final class ClusterLayout {
         return getShardSlot(partition, nodeId) % shardCount;
     }
 
-    /** Returns the partitions with a current or target replica on one shard of {@code nodeId}, in rising order. */
+    /** Returns the partitions with a replica on one shard of {@code nodeId}, in rising order. */
     public List<Integer> getPartitions(int nodeId, int shardIndex, int shardCount) {
         return IntStream.range(0, getPartitionCount())
                 .filter(partition ->
@@ -242,13 +244,11 @@ public final class ClusterLayout {
 
     public ClusterLayout withCompletedMove(int partition) {
         return withPlacement(
-                partition,
-                old -> new Placement(old.targets(), old.targets(), old.targetVersion(), old.preferredZoneIndex()));
+                partition, old -> Placement.createStable(old.targets(), old.targetVersion(), old.preferredZoneIndex()));
     }
 
     public ClusterLayout withPreferredZone(int partition, int zoneIndex) {
-        return withPlacement(
-                partition, old -> new Placement(old.replicas(), old.targets(), old.targetVersion(), zoneIndex));
+        return withPlacement(partition, old -> old.withPreferredZone(zoneIndex));
     }
 
     /** Returns the same version, in which a node that is also in {@code addresses} has the address given there. */
@@ -284,9 +284,12 @@ public final class ClusterLayout {
         return member;
     }
 
+    private List<NodeAddress> getNodes(List<Location> locations) {
+        return locations.stream().map(location -> getNode(location.nodeId())).toList();
+    }
+
     private List<NodeAddress> resolveNodes(List<Location> locations) {
-        List<NodeAddress> resolved =
-                locations.stream().map(location -> getNode(location.nodeId())).toList();
+        List<NodeAddress> resolved = getNodes(locations);
         if (!resolved.stream().map(NodeAddress::zone).toList().equals(zones)) {
             throw new IllegalArgumentException("replicas %s are not one in each of %s".formatted(resolved, zones));
         }
@@ -308,7 +311,7 @@ public final class ClusterLayout {
             List<Location> locations = nodeIdsByZone.stream()
                     .map(nodeIds -> new Location(nodeIds.get(run % nodeIds.size()), run / nodeIds.size()))
                     .toList();
-            placements.add(new Placement(locations, locations, 0, partition % ZONE_COUNT));
+            placements.add(Placement.createStable(locations, 0, partition % ZONE_COUNT));
         }
         placements.add(placements.get(0));
         return placements;

@@ -68,7 +68,11 @@ class ClusterLayoutTest {
         assertThat(complete.isMoving(15)).isFalse();
         assertThat(complete.getPartitions(1, 5, 6)).containsExactly(16, 17);
         assertThat(complete.getReplicas(15)).extracting(NodeAddress::id).containsExactly(4, 2, 3);
-        assertThat(decoded.withTargetReplica(15, 1, 0).isMoving(15)).isFalse();
+        ClusterLayout cancelled = decoded.withTargetReplica(15, 1, 0);
+        assertThat(cancelled.getTargetReplicas(15)).isEqualTo(cancelled.getReplicas(15));
+        assertThat(cancelled.isMoving(15)).isTrue();
+        assertThat(cancelled.hasReplica(15, 4)).isTrue();
+        assertThat(cancelled.withCompletedMove(15).hasReplica(15, 4)).isFalse();
     }
 
     @Test

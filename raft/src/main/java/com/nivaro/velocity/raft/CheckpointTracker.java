@@ -45,11 +45,13 @@ final class CheckpointTracker {
         return isFetching;
     }
 
-    void startFetch(int sourceNodeId, long activeNanos) {
-        if (!isFetching && activeNanos >= nextFetchNanos) {
-            isFetching = true;
-            host.fetchCheckpoint(sourceNodeId);
-        }
+    boolean canStartFetch(long activeNanos) {
+        return !isFetching && activeNanos >= nextFetchNanos;
+    }
+
+    void startFetch(int sourceNodeId) {
+        isFetching = true;
+        host.fetchCheckpoint(sourceNodeId);
     }
 
     void finishFetch(long activeNanos) {

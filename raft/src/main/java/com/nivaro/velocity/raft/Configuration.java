@@ -4,97 +4,181 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
- * The members of a partition and its quorum rules. A set of voters is a bit mask over their indexes.
+ * The voters of a partition and its quorum rules. A joint configuration also has outgoing voters, and needs a quorum of
+ * each half. A set of voters is a bit mask over their indexes.
  *
- * <p>The encoding is a version byte, then the voters, the learners and the outgoing voters of a joint configuration,
- * each a list of node id and zone. This release runs only configurations without learners or outgoing voters.
+ * <p>The encoding is a format byte, the target version, the voters and the outgoing voters.
  */
 final class Configuration {
-    /** With more voters, a follower and the owner would not be a majority, which freshness rounds rely on. */
+    /** One replica per zone. With more, a follower's freshness round would cost two round trips. */
     private static final int MAX_VOTER_COUNT = 3;
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
+    private final long version;
     private final List<Member> voters;
+    private final List<Member> outgoingVoters;
+
+    /** Of both halves, starting with {@link #voters}. */
+    private final List<Integer> voterIds;
+
+    private final boolean[] majorityByMask;
     private final boolean[] commitQuorumByMask;
 
-    Configuration(List<Member> voters) {
-        long distinctCount = voters.stream().map(Member::nodeId).distinct().count();
-        if (voters.isEmpty() || voters.size() > MAX_VOTER_COUNT || distinctCount != voters.size()) {
-            throw new IllegalArgumentException(
-                    "voters=%s must be 1 to %d distinct nodes".formatted(voters, MAX_VOTER_COUNT));
+    /** {@code version} is the {@link Membership#targetVersion} that named {@code voters}. */
+    Configuration(long version, List<Member> voters, List<Member> outgoingVoters) {
+        requireValidHalf(voters);
+        if (!outgoingVoters.isEmpty()) {
+            requireValidHalf(outgoingVoters);
         }
+        this.version = version;
         this.voters = List.copyOf(voters);
-        commitQuorumByMask = new boolean[1 << voters.size()];
-        long requiredZoneCount = Math.min(2, countZones(commitQuorumByMask.length - 1));
-        for (int mask = 0; mask < commitQuorumByMask.length; mask++) {
-            commitQuorumByMask[mask] = isMajority(mask) && countZones(mask) >= requiredZoneCount;
+        this.outgoingVoters = List.copyOf(outgoingVoters);
+        voterIds = Stream.concat(voters.stream(), outgoingVoters.stream())
+                .map(Member::nodeId)
+                .distinct()
+                .toList();
+        majorityByMask = new boolean[1 << voterIds.size()];
+        commitQuorumByMask = new boolean[majorityByMask.length];
+        for (int mask = 0; mask < majorityByMask.length; mask++) {
+            majorityByMask[mask] = holdsInEachHalf(mask, Configuration::isMajorityOf);
+            commitQuorumByMask[mask] = majorityByMask[mask] && holdsInEachHalf(mask, Configuration::spansTwoZones);
         }
     }
 
     static Configuration decode(byte[] encoded) {
-        ByteReader reader = new ByteReader(encoded);
-        int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException("configuration version=%d is not supported".formatted(version));
-        }
-        List<Member> voters = readMembers(reader);
-        List<Member> learners = readMembers(reader);
-        List<Member> outgoingVoters = readMembers(reader);
-        if (!learners.isEmpty() || !outgoingVoters.isEmpty()) {
-            throw new MalformedDataException("configuration has learners or outgoing voters, which are not supported");
-        }
-        reader.requireEnd();
-        return new Configuration(voters);
+        return read(new ByteReader(encoded));
+    }
+
+    /** Decodes the payload of an {@link EntryType#CONFIGURATION} entry. */
+    static Configuration decodePayload(byte[] payload) {
+        return read(new ByteReader(payload, 1, payload.length - 1));
     }
 
     byte[] encode() {
-        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
-        for (List<Member> members : List.of(voters, List.<Member>of(), List.<Member>of())) {
+        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(version);
+        for (List<Member> members : List.of(voters, outgoingVoters)) {
             writer.writeList(
                     members, (member, out) -> out.writeVarLong(member.nodeId()).writeString(member.zone()));
         }
         return writer.toByteArray();
     }
 
-    List<Integer> listPeers(int nodeId) {
-        return voters.stream().map(Member::nodeId).filter(id -> id != nodeId).toList();
+    byte[] encodePayload() {
+        return new ByteWriter()
+                .writeByte(EntryType.CONFIGURATION)
+                .writeBytes(encode())
+                .toByteArray();
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    boolean isJoint() {
+        return !outgoingVoters.isEmpty();
+    }
+
+    /** Returns the first step toward the target of {@code membership}: joint, unless the voters stay the same. */
+    Configuration beginChange(Membership membership) {
+        boolean isUnchanged = Set.copyOf(voters).equals(Set.copyOf(membership.targetVoters()));
+        return new Configuration(
+                membership.targetVersion(), membership.targetVoters(), isUnchanged ? List.of() : voters);
+    }
+
+    Configuration leaveJoint() {
+        return new Configuration(version, voters, List.of());
+    }
+
+    /** Returns whether this configuration precedes the final one of {@code completedVersion}. */
+    boolean isSupersededBy(long completedVersion) {
+        return version < completedVersion || (version == completedVersion && isJoint());
+    }
+
+    List<Integer> getVoterIds() {
+        return voterIds;
     }
 
     /** Returns the mask that holds only {@code nodeId}, or 0 if it is not a voter. */
     int getMask(int nodeId) {
-        for (int index = 0; index < voters.size(); index++) {
-            if (voters.get(index).nodeId() == nodeId) {
-                return 1 << index;
-            }
-        }
-        return 0;
+        int index = voterIds.indexOf(nodeId);
+        return index < 0 ? 0 : 1 << index;
+    }
+
+    /** Returns whether {@code mask} holds a voter that stays after the joint configuration. */
+    boolean hasRemainingVoter(int mask) {
+        return (mask & ((1 << voters.size()) - 1)) != 0;
     }
 
     /** Returns the priority of {@code nodeId} in elections: 0 for the preferred owner, then in rotation. */
     int getRank(int nodeId, int preferredOwnerId) {
-        int distance = Integer.numberOfTrailingZeros(getMask(nodeId))
-                - Integer.numberOfTrailingZeros(getMask(preferredOwnerId));
-        return Math.floorMod(distance, voters.size());
+        int index = voterIds.indexOf(nodeId);
+        return index < 0 || index >= voters.size()
+                ? voters.size()
+                : Math.floorMod(index - Math.max(0, voterIds.indexOf(preferredOwnerId)), voters.size());
     }
 
     boolean isMajority(int mask) {
-        return 2 * Integer.bitCount(mask) > voters.size();
+        return majorityByMask[mask];
     }
 
-    /** Returns whether {@code mask} is a majority that spans two zones, unless all voters share one zone. */
+    boolean isMajorityOfEitherHalf(int mask) {
+        return !holdsInEachHalf(mask, (subset, half) -> !isMajorityOf(subset, half));
+    }
+
+    /** Returns whether {@code mask} is in each half a majority that spans two zones, unless the half has only one. */
     boolean isCommitQuorum(int mask) {
         return commitQuorumByMask[mask];
     }
 
-    private long countZones(int mask) {
-        return voters.stream()
-                .filter(voter -> (getMask(voter.nodeId()) & mask) != 0)
-                .map(Member::zone)
-                .distinct()
-                .count();
+    private boolean holdsInEachHalf(int mask, BiPredicate<List<Member>, List<Member>> condition) {
+        return Stream.of(voters, outgoingVoters)
+                .filter(half -> !half.isEmpty())
+                .allMatch(half -> condition.test(
+                        half.stream()
+                                .filter(voter -> (getMask(voter.nodeId()) & mask) != 0)
+                                .toList(),
+                        half));
+    }
+
+    private static boolean isMajorityOf(List<Member> subset, List<Member> half) {
+        return 2 * subset.size() > half.size();
+    }
+
+    private static boolean spansTwoZones(List<Member> subset, List<Member> half) {
+        return countZones(subset) >= Math.min(2, countZones(half));
+    }
+
+    private static long countZones(List<Member> members) {
+        return members.stream().map(Member::zone).distinct().count();
+    }
+
+    private static void requireValidHalf(List<Member> half) {
+        long distinctCount = half.stream().map(Member::nodeId).distinct().count();
+        if (half.isEmpty() || half.size() > MAX_VOTER_COUNT || distinctCount != half.size()) {
+            throw new IllegalArgumentException(
+                    "voters=%s must be 1 to %d distinct nodes".formatted(half, MAX_VOTER_COUNT));
+        }
+    }
+
+    private static Configuration read(ByteReader reader) {
+        int formatVersion = reader.readByte();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new MalformedDataException("configuration format=%d is not supported".formatted(formatVersion));
+        }
+        try {
+            Configuration configuration =
+                    new Configuration(Message.readNumber(reader), readMembers(reader), readMembers(reader));
+            reader.requireEnd();
+            return configuration;
+        } catch (IllegalArgumentException exception) {
+            throw new MalformedDataException("invalid configuration: " + exception.getMessage());
+        }
     }
 
     private static List<Member> readMembers(ByteReader reader) {

@@ -5,12 +5,14 @@ import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 import com.nivaro.velocity.raft.Message.Vote;
 import com.nivaro.velocity.raft.Message.VoteRequest;
 
-/** Detects a silent owner, campaigns with PreVote, and grants votes. Messages passed in are of the current epoch. */
+/**
+ * Detects a silent owner, campaigns with PreVote, and grants votes. Messages passed in are of the current epoch. Only a
+ * voter campaigns, and its configuration cannot change meanwhile. A learner votes if asked: its log may be behind.
+ */
 final class Election {
     private static final long NO_EPOCH = -1;
 
     private final ReplicaContext context;
-    private final int rank;
     private long ownerContactNanos;
     private long timeoutDeadlineNanos;
     private long retransmitNanos;
@@ -25,14 +27,13 @@ final class Election {
 
     Election(ReplicaContext context) {
         this.context = context;
-        rank = context.configuration.getRank(context.nodeId, context.preferredOwnerId);
         startTimer();
     }
 
     /** Starts the first timeout of a verified replica, which lets the preferred owner win. */
     void startTimer() {
         resetTimeout();
-        if (context.getOwnerNodeId() == NO_NODE && rank == 0) {
+        if (context.getOwnerNodeId() == NO_NODE && getRank() == 0) {
             timeoutDeadlineNanos = context.activeNanos;
         } else if (context.getEpoch() == 0) {
             timeoutDeadlineNanos += 2 * context.options.electionTimeoutNanos();
@@ -47,7 +48,7 @@ final class Election {
         return campaignEpoch == context.getEpoch()
                 && context.isHardStateDurable()
                 && !context.checkpoints.isFetching()
-                && context.configuration.isMajority(voteMask & ~excludedMask);
+                && context.getConfiguration().isMajority(voteMask & ~excludedMask);
     }
 
     void stopCampaign() {
@@ -69,7 +70,7 @@ final class Election {
 
     /** Discounts the vote of {@code peerId} in this epoch, also if it is still in transit. */
     void excludeVoter(int peerId) {
-        excludedMask |= context.configuration.getMask(peerId);
+        excludedMask |= context.getConfiguration().getMask(peerId);
     }
 
     /** Runs the timers of a replica that is not the owner, and returns the delay until the next. */
@@ -79,19 +80,23 @@ final class Election {
             context.setOwner(NO_NODE);
             if (!isPreVoting && context.canCampaign() && context.isHardStateDurable()) {
                 isPreVoting = true;
-                preVoteMask = context.ownMask;
+                preVoteMask = context.getOwnMask();
                 retransmitNanos = activeNanos;
             }
         }
         isPreVoting &= context.canCampaign();
-        if (isPreVoting && context.configuration.isMajority(preVoteMask)) {
+        if (isPreVoting && context.getConfiguration().isMajority(preVoteMask)) {
             startCampaign();
         }
         if (isCampaigning() && activeNanos >= retransmitNanos && context.isHardStateDurable()) {
             retransmitNanos = activeNanos + context.options.heartbeatNanos();
             VoteRequest request = new VoteRequest(
-                    context.getEpoch(), isPreVoting, context.incarnation, context.log.getLastPosition());
-            context.peerIds.forEach(peerId -> context.send(peerId, request));
+                    context.getEpoch(), isPreVoting, context.incarnation, getRank(), context.log.getLastPosition());
+            for (int voterId : context.getConfiguration().getVoterIds()) {
+                if (voterId != context.nodeId) {
+                    context.send(voterId, request);
+                }
+            }
         }
         return timeoutDeadlineNanos > activeNanos
                 ? timeoutDeadlineNanos - activeNanos
@@ -102,7 +107,7 @@ final class Election {
     void startCampaign() {
         stopCampaign();
         campaignEpoch = context.getEpoch() + 1;
-        voteMask = context.ownMask;
+        voteMask = context.getOwnMask();
         excludedMask = 0;
         retransmitNanos = context.activeNanos;
         context.saveHardState(new HardState(campaignEpoch, context.nodeId, false));
@@ -136,7 +141,7 @@ final class Election {
         if (vote.candidateIncarnation() != context.incarnation) {
             return;
         }
-        int mask = context.configuration.getMask(voterId);
+        int mask = context.getConfiguration().getMask(voterId);
         if (vote.isPreVote()) {
             preVoteMask |= mask;
         } else if (campaignEpoch == vote.epoch()) {
@@ -154,23 +159,30 @@ final class Election {
         }
         LogPosition last = context.log.getLastPosition();
         if (last.isAfter(request.last())) {
-            if (!isCampaigning()) {
+            // A removed voter asks until its replica is deleted, and must not shorten the timeout.
+            if (!isCampaigning() && context.getConfiguration().getMask(candidateId) != 0) {
                 expireTimeout();
             }
             return;
         }
         // Of two replicas that start a PreVote together, only one proceeds, so that the vote does not split.
+        // Their maps may differ, so each states its own rank.
         boolean outranksCandidate = isPreVoting
                 && last.equals(request.last())
-                && rank < context.configuration.getRank(candidateId, context.preferredOwnerId);
+                && (getRank() == request.rank() ? context.nodeId < candidateId : getRank() < request.rank());
         if (!outranksCandidate) {
             context.send(candidateId, new Vote(context.getEpoch(), true, request.incarnation()));
         }
     }
 
+    private int getRank() {
+        return context.getConfiguration()
+                .getRank(context.nodeId, context.getMembership().preferredOwnerId());
+    }
+
     private void resetTimeout() {
         long baseNanos = context.options.electionTimeoutNanos();
-        long staggerNanos = rank * baseNanos * 3 / 20 + context.random.nextLong(baseNanos / 10);
+        long staggerNanos = getRank() * baseNanos * 3 / 20 + context.random.nextLong(baseNanos / 10);
         timeoutDeadlineNanos = context.activeNanos + baseNanos + staggerNanos;
     }
 }

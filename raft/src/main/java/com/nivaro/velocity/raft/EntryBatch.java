@@ -20,6 +20,9 @@ record EntryBatch(LogPosition previous, List<LogEntry> entries) {
                 throw new MalformedDataException("entry index=%d has an unknown type, or epoch=%d outside %d to %d"
                         .formatted(entry.index(), entry.epoch(), lowestEpoch, senderEpoch));
             }
+            if (entry.payload()[0] == EntryType.CONFIGURATION) {
+                Configuration.decodePayload(entry.payload());
+            }
             lowestEpoch = entry.epoch();
             entries.add(entry);
         }

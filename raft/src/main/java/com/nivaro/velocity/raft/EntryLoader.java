@@ -19,15 +19,19 @@ final class EntryLoader {
         return index <= Math.max(missingIndex, context.log.getBaseIndex());
     }
 
-    /** Returns a batch from {@code firstIndex}, which exists and is not missing, or null while it is being read. */
+    /**
+     * Returns a batch from {@code firstIndex}, which exists and is not missing, or null while it is being read.
+     *
+     * @param maxIndex the last index, the commit index or the durable index
+     */
     @Nullable
-    EntryBatch loadBatch(long firstIndex) {
+    EntryBatch loadBatch(long firstIndex, long maxIndex) {
         RaftLog log = context.log;
         int maxBytes = context.options.sizeLimits().batchBytes();
         List<LogEntry> entries = loadedEntries;
         loadedEntries = List.of();
         if (firstIndex >= log.getFirstMemoryIndex()) {
-            entries = log.listEntries(firstIndex, maxBytes);
+            entries = log.listEntries(firstIndex, maxIndex, maxBytes);
         } else if (entries.isEmpty() || entries.getFirst().index() != firstIndex) {
             startRead(firstIndex, maxBytes);
             return null;

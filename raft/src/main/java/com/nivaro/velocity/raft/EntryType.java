@@ -7,9 +7,12 @@ final class EntryType {
 
     static final byte COMMANDS = 2;
 
+    /** A {@link Configuration}, which takes effect on a replica as soon as it is in its log. */
+    static final byte CONFIGURATION = 3;
+
     private EntryType() {}
 
     static boolean isValid(byte[] payload) {
-        return payload.length > 0 && (payload[0] == EPOCH_START || payload[0] == COMMANDS);
+        return payload.length > 0 && payload[0] >= EPOCH_START && payload[0] <= CONFIGURATION;
     }
 }

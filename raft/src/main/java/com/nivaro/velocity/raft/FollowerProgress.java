@@ -11,20 +11,26 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every message names the entry before it, so a loss makes the follower reject the next message, at the latest a
  * heartbeat. The owner then starts a new session from the follower's hint.
+ *
+ * <p>A learner gets only committed entries. Otherwise outgoing voters could be the only holders of the final
+ * configuration: they would refuse every vote in the joint one, and could not campaign themselves.
  */
 final class FollowerProgress {
     private record InFlightBatch(long lastIndex, int byteCount) {}
 
     final int nodeId;
-    final int mask;
+    final FollowerRounds rounds;
 
     private final ReplicaContext context;
     private final RaftLog log;
     private final EntryLoader loader;
     private final ArrayDeque<InFlightBatch> inFlightBatches = new ArrayDeque<>();
     private long inFlightBytes;
-    private long session = 1;
-    private long firstValidSession = 1;
+    private int mask;
+    private long session;
+    private long firstValidSession;
+    private long nonce;
+    private long nonceRound;
     private long nextIndex;
     private long neededIndex;
     private long verifiedMatchIndex;
@@ -32,9 +38,7 @@ final class FollowerProgress {
     private long verifiedContactNanos;
     private boolean isPaused;
     private boolean isEligible;
-    private long followerIncarnation;
-    private long followerRound;
-    private boolean isAnswerDue;
+    private long targetVersion;
     private long sentCommitIndex;
     private long lastSendNanos;
 
@@ -42,12 +46,27 @@ final class FollowerProgress {
         this.context = context;
         this.nodeId = nodeId;
         log = context.log;
-        mask = context.configuration.getMask(nodeId);
+        rounds = new FollowerRounds(context.rounds);
+        session = context.createSession();
+        firstValidSession = session;
         loader = new EntryLoader(context);
         nextIndex = log.getLastIndex() + 1;
         neededIndex = context.checkpoints.getPeerNeededIndex();
         verifiedContactNanos = context.activeNanos;
         lastSendNanos = context.nowNanos;
+    }
+
+    /** Returns 0 for a learner. */
+    int getMask() {
+        return mask;
+    }
+
+    void updateMask() {
+        mask = context.getConfiguration().getMask(nodeId);
+    }
+
+    long getTargetVersion() {
+        return targetVersion;
     }
 
     /** Returns the last index that counts toward a commit. */
@@ -68,15 +87,28 @@ final class FollowerProgress {
         return context.activeNanos - verifiedContactNanos;
     }
 
-    boolean canTakeOver() {
-        return isEligible && getSilenceNanos() < context.options.electionTimeoutNanos() / 2;
+    boolean isResponsive() {
+        return getSilenceNanos() < context.options.electionTimeoutNanos() / 2;
     }
 
-    /** Drops what an earlier incarnation acknowledged, including its acknowledgements that are still in transit. */
-    void forgetAcknowledgements() {
-        firstValidSession = ++session;
-        verifiedMatchIndex = 0;
-        isEligible = false;
+    boolean canTakeOver() {
+        return isEligible && isResponsive();
+    }
+
+    /**
+     * For a new nonce, drops what an earlier incarnation acknowledged, including its acknowledgements that are still in
+     * transit. Returns the owner's first freshness round that starts after the nonce arrived.
+     */
+    long receiveNonce(long newNonce) {
+        if (nonceRound == 0 || nonce != newNonce) {
+            nonce = newNonce;
+            nonceRound = context.rounds.getStartedRound() + 1;
+            session = context.createSession();
+            firstValidSession = session;
+            verifiedMatchIndex = 0;
+            isEligible = false;
+        }
+        return nonceRound;
     }
 
     void receiveAcknowledgement(Acknowledgement acknowledgement) {
@@ -90,12 +122,8 @@ final class FollowerProgress {
             verifiedMatchIndex = Math.max(verifiedMatchIndex, matchIndex);
             echoedRound = Math.max(echoedRound, acknowledgement.ownerRound());
             verifiedContactNanos = context.activeNanos;
-            if (acknowledgement.incarnation() != followerIncarnation
-                    || acknowledgement.followerRound() > followerRound) {
-                followerIncarnation = acknowledgement.incarnation();
-                followerRound = acknowledgement.followerRound();
-                isAnswerDue |= acknowledgement.hasFlag(Acknowledgement.URGENT);
-            }
+            targetVersion = acknowledgement.targetVersion();
+            rounds.receiveRound(acknowledgement);
         }
         if (acknowledgement.session() == session) {
             if (acknowledgement.hasFlag(Acknowledgement.REJECTED)) {
@@ -113,12 +141,11 @@ final class FollowerProgress {
      * Sends at most one message, and returns when the next is due.
      *
      * @param flags of {@link Append}; if any is set, a message is sent even without entries
-     * @param canProveRounds whether the commit index covers every earlier epoch
      */
-    long sendAppend(int flags, boolean canProveRounds) {
+    long sendAppend(int flags) {
         long nowNanos = context.nowNanos;
         EntryBatch batch = takeBatch();
-        if (batch == null && flags == 0 && !(isAnswerDue && canProveRounds) && nowNanos < getCommitDeadlineNanos()) {
+        if (batch == null && flags == 0 && !rounds.isAnswerDue() && nowNanos < getCommitDeadlineNanos()) {
             return getCommitDeadlineNanos();
         }
         boolean needsCheckpoint = loader.isMissing(nextIndex);
@@ -136,10 +163,9 @@ final class FollowerProgress {
                         context.checkpoints.getPeerNeededIndex(),
                         needsCheckpoint ? nextIndex : 0,
                         context.rounds.getStartedRound(),
-                        followerIncarnation,
-                        canProveRounds ? followerRound : 0,
+                        rounds.getIncarnation(),
+                        rounds.takeProvenRound(),
                         batch));
-        isAnswerDue &= !canProveRounds;
         sentCommitIndex = log.getCommitIndex();
         lastSendNanos = nowNanos;
         return canSendEntries() ? nowNanos : Long.MAX_VALUE;
@@ -150,8 +176,12 @@ final class FollowerProgress {
         return isUseful ? lastSendNanos + context.options.commitDelayNanos() : Long.MAX_VALUE;
     }
 
+    private long getMaxIndex() {
+        return mask == 0 ? log.getCommitIndex() : log.getLastIndex();
+    }
+
     private boolean canSendEntries() {
-        return nextIndex <= log.getLastIndex()
+        return nextIndex <= getMaxIndex()
                 && !isPaused
                 && inFlightBytes < context.options.sizeLimits().inFlightBytes()
                 && !loader.isMissing(nextIndex)
@@ -159,7 +189,7 @@ final class FollowerProgress {
     }
 
     private @Nullable EntryBatch takeBatch() {
-        EntryBatch batch = canSendEntries() ? loader.loadBatch(nextIndex) : null;
+        EntryBatch batch = canSendEntries() ? loader.loadBatch(nextIndex, getMaxIndex()) : null;
         if (batch != null) {
             int byteCount = batch.countBytes();
             inFlightBatches.addLast(new InFlightBatch(batch.getLastIndex(), byteCount));
@@ -170,7 +200,7 @@ final class FollowerProgress {
     }
 
     private void restartStream(LogPosition hint) {
-        session++;
+        session = context.createSession();
         nextIndex = Math.max(0, log.findPossibleMatch(hint)) + 1;
         neededIndex = nextIndex;
         verifiedMatchIndex = Math.min(verifiedMatchIndex, nextIndex - 1);

@@ -50,7 +50,7 @@ final class FollowerRole {
             return;
         }
         log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
-        // This replica and the owner were both in this epoch after the round started, and they are a majority.
+        // The owner echoes a round only if a majority was in this epoch after the round started.
         if (context.isVerified && matchIndex > 0 && append.followerIncarnation() == context.incarnation) {
             context.rounds.recordProof(append.followerRound(), append.commitIndex());
         }
@@ -67,7 +67,7 @@ final class FollowerRole {
             return;
         }
         context.rounds.startPiggybackedRound(context.nowNanos);
-        boolean isEligible = context.canCampaign() && backlogBytes <= limits.inFlightBytes();
+        boolean isEligible = context.isHealthy() && backlogBytes <= limits.inFlightBytes();
         int flags = (isUrgent ? Acknowledgement.URGENT : 0)
                 | (rejectionHint != null ? Acknowledgement.REJECTED : 0)
                 | (context.isVerified ? Acknowledgement.VERIFIED : 0)
@@ -83,7 +83,8 @@ final class FollowerRole {
                         rejectionHint != null ? rejectionHint : LogPosition.START,
                         ownerRound,
                         context.incarnation,
-                        context.rounds.getStartedRound()));
+                        context.rounds.getStartedRound(),
+                        context.getMembership().targetVersion()));
         acknowledgedIndex = durableMatchIndex;
         wasPaused = isPaused;
         isAnswerDue = false;
@@ -97,7 +98,7 @@ final class FollowerRole {
         rejectionHint = log.findHint(append.batch().previous());
         isAnswerDue = true;
         if (append.missingIndex() > log.getCommitIndex()) {
-            context.checkpoints.startFetch(ownerNodeId, context.activeNanos);
+            context.checkpointSources.startFetch(ownerNodeId);
         }
     }
 }

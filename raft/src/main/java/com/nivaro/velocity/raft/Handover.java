@@ -3,7 +3,7 @@ package com.nivaro.velocity.raft;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the owner passes ownership on: at shutdown, when its disk stalls, and when the preferred owner is healthy
+ * Decides when the owner passes ownership on: at shutdown, when its disk stalls, when it leaves the voters, and when the preferred owner is healthy
  * again. The owner stops proposing, answers what it has proposed, and tells the target to campaign.
  */
 final class Handover {
@@ -40,14 +40,14 @@ final class Handover {
         return target != null;
     }
 
-    void update(FollowerProgress[] followers) {
+    void update(FollowerProgress[] followers, boolean isConfigurationCommitted) {
         long activeNanos = context.activeNanos;
         if (target != null && activeNanos >= abortNanos) {
             target = null;
             nextAttemptNanos = activeNanos + (context.isShuttingDown ? 0 : 4 * timeoutNanos);
         }
         if (target == null && activeNanos >= nextAttemptNanos) {
-            target = selectTarget(followers);
+            target = selectTarget(followers, isConfigurationCommitted);
             abortNanos = activeNanos + timeoutNanos;
             nextSignalNanos = activeNanos;
         }
@@ -67,10 +67,20 @@ final class Handover {
         return true;
     }
 
-    private @Nullable FollowerProgress selectTarget(FollowerProgress[] followers) {
+    private @Nullable FollowerProgress selectTarget(FollowerProgress[] followers, boolean isConfigurationCommitted) {
+        Configuration configuration = context.getConfiguration();
+        Membership membership = context.getMembership();
+        boolean isLeaving = configuration.isJoint()
+                && isConfigurationCommitted
+                && !configuration.hasRemainingVoter(context.getOwnMask());
+        boolean canReturn = !configuration.isJoint() && membership.targetVersion() >= configuration.getVersion();
         FollowerProgress best = null;
         for (FollowerProgress follower : followers) {
-            if (follower.nodeId == context.preferredOwnerId && takeReturnAttempt(follower)) {
+            if (!configuration.hasRemainingVoter(follower.getMask())) {
+                continue;
+            }
+            if (follower.nodeId == membership.preferredOwnerId()
+                    && (isLeaving ? follower.canTakeOver() : canReturn && takeReturnAttempt(follower))) {
                 return follower;
             }
             if (follower.canTakeOver()
@@ -81,7 +91,7 @@ final class Handover {
         boolean isOutpaced = best != null
                 && context.writes.isStalled()
                 && best.getVerifiedMatchIndex() > context.log.getDurableIndex();
-        return context.isShuttingDown || isOutpaced ? best : null;
+        return context.isShuttingDown || isLeaving || isOutpaced ? best : null;
     }
 
     private boolean takeReturnAttempt(FollowerProgress preferred) {

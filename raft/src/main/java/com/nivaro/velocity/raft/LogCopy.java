@@ -10,7 +10,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies a log to an unverified replica while there is no owner, one batch per round trip. Any replica serves it.
+ * Copies a log to an unverified replica while there is no owner, one batch per round trip. Any replica serves its
+ * durable entries.
  *
  * <p>Entries are taken only from a log that is more up to date. Such a log holds every committed entry that this one
  * holds, by the same argument that makes elections safe.
@@ -48,7 +49,7 @@ final class LogCopy {
         }
         if (response.missingIndex() > 0) {
             if (response.missingIndex() > log.getCommitIndex()) {
-                context.checkpoints.startFetch(sourceId, context.activeNanos);
+                context.checkpointSources.startFetch(sourceId);
             }
             nextHint = null;
             return false;
@@ -81,15 +82,14 @@ final class LogCopy {
     private boolean answerRequest(int peerId, CopyRequest request) {
         EntryLoader loader = loaders.computeIfAbsent(peerId, _ -> new EntryLoader(context));
         long firstIndex = Math.max(0, log.findPossibleMatch(request.hint())) + 1;
-        if (firstIndex > log.getLastIndex() && !loader.isMissing(firstIndex)) {
+        LogPosition last = log.getDurablePosition();
+        if (firstIndex > last.index() && !loader.isMissing(firstIndex)) {
             return true;
         }
         boolean isMissing = loader.isMissing(firstIndex);
-        EntryBatch batch = isMissing ? new EntryBatch(log.getLastPosition(), List.of()) : loader.loadBatch(firstIndex);
+        EntryBatch batch = isMissing ? new EntryBatch(last, List.of()) : loader.loadBatch(firstIndex, last.index());
         if (batch != null && context.host.isWritable(peerId)) {
-            context.send(
-                    peerId,
-                    new CopyResponse(context.getEpoch(), log.getLastPosition(), isMissing ? firstIndex : 0, batch));
+            context.send(peerId, new CopyResponse(context.getEpoch(), last, isMissing ? firstIndex : 0, batch));
         }
         return batch != null;
     }

@@ -3,7 +3,7 @@ package com.nivaro.velocity.raft;
 /**
  * What a checkpoint must remember about the last entry that it covers.
  *
- * @param configuration the members as of that entry, in a versioned format; empty means the initial voters
+ * @param configuration the voters as of that entry, in a versioned format; empty means those of the cluster map
  */
 public record LogPoint(long index, long epoch, byte[] configuration) {
     /** The point before the first entry. */

@@ -17,12 +17,12 @@ sealed interface Message {
             case Append.TYPE -> Append.read(epoch, reader);
             case Acknowledgement.TYPE -> Acknowledgement.read(epoch, reader);
             case VoteRequest.TYPE ->
-                new VoteRequest(epoch, reader.readBoolean(), reader.readLong(), LogPosition.read(reader));
+                new VoteRequest(
+                        epoch, reader.readBoolean(), reader.readLong(), reader.readVarInt(), LogPosition.read(reader));
             case Vote.TYPE -> new Vote(epoch, reader.readBoolean(), reader.readLong());
             case EpochNotice.TYPE -> new EpochNotice(epoch);
             case VerifyRequest.TYPE -> new VerifyRequest(epoch, reader.readLong());
-            case VerifyResponse.TYPE ->
-                new VerifyResponse(epoch, reader.readLong(), reader.readBoolean(), LogPosition.read(reader));
+            case VerifyResponse.TYPE -> VerifyResponse.read(epoch, reader);
             case CopyRequest.TYPE -> new CopyRequest(epoch, LogPosition.read(reader));
             case CopyResponse.TYPE ->
                 new CopyResponse(epoch, LogPosition.read(reader), readNumber(reader), EntryBatch.read(reader, epoch));
@@ -102,6 +102,7 @@ sealed interface Message {
      *
      * @param matchIndex the follower's log equals the owner's and is durable up to here
      * @param hint if {@link #REJECTED}, the follower's last entry that may match
+     * @param targetVersion of the follower's {@link Membership}
      */
     record Acknowledgement(
             long epoch,
@@ -111,7 +112,8 @@ sealed interface Message {
             LogPosition hint,
             long ownerRound,
             long incarnation,
-            long followerRound)
+            long followerRound,
+            long targetVersion)
             implements Message {
         static final int TYPE = 2;
 
@@ -126,7 +128,7 @@ sealed interface Message {
         /** The follower has a backlog to apply: the owner sends no entries. */
         static final int PAUSED = 8;
 
-        /** The follower could take over and serve at once. */
+        /** The follower could take over and serve at once, if it is a voter. */
         static final int ELIGIBLE = 16;
 
         static Acknowledgement read(long epoch, ByteReader reader) {
@@ -138,6 +140,7 @@ sealed interface Message {
                     LogPosition.read(reader),
                     readNumber(reader),
                     reader.readLong(),
+                    readNumber(reader),
                     readNumber(reader));
         }
 
@@ -150,11 +153,12 @@ sealed interface Message {
             writer.writeByte(TYPE).writeVarLong(epoch).writeByte(flags);
             hint.write(writer.writeVarLong(session).writeVarLong(matchIndex));
             writer.writeVarLong(ownerRound).writeLong(incarnation).writeVarLong(followerRound);
+            writer.writeVarLong(targetVersion);
         }
     }
 
     /** Asks for a vote in {@code epoch} or, as a PreVote, whether one would be granted in the next epoch. */
-    record VoteRequest(long epoch, boolean isPreVote, long incarnation, LogPosition last) implements Message {
+    record VoteRequest(long epoch, boolean isPreVote, long incarnation, int rank, LogPosition last) implements Message {
         static final int TYPE = 3;
 
         @Override
@@ -162,7 +166,8 @@ sealed interface Message {
             last.write(writer.writeByte(TYPE)
                     .writeVarLong(epoch)
                     .writeBoolean(isPreVote)
-                    .writeLong(incarnation));
+                    .writeLong(incarnation)
+                    .writeVarLong(rank));
         }
     }
 
@@ -196,14 +201,39 @@ sealed interface Message {
         }
     }
 
-    /** The sender's state when it saw {@code nonce}, sent once that state is durable. */
-    record VerifyResponse(long epoch, long nonce, boolean isLost, LogPosition last) implements Message {
+    /**
+     * The sender's state when it saw {@code nonce}, sent once that state is durable.
+     *
+     * @param isLearner whether the sender is the owner and has proven that the requester is not a voter
+     * @param completedVersion of the sender's {@link Membership}, as is {@code targetVersion}
+     */
+    record VerifyResponse(
+            long epoch,
+            long nonce,
+            boolean isLost,
+            boolean isLearner,
+            long completedVersion,
+            long targetVersion,
+            LogPosition last)
+            implements Message {
         static final int TYPE = 7;
+
+        static VerifyResponse read(long epoch, ByteReader reader) {
+            return new VerifyResponse(
+                    epoch,
+                    reader.readLong(),
+                    reader.readBoolean(),
+                    reader.readBoolean(),
+                    readNumber(reader),
+                    readNumber(reader),
+                    LogPosition.read(reader));
+        }
 
         @Override
         public void write(ByteWriter writer) {
-            last.write(
-                    writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce).writeBoolean(isLost));
+            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce);
+            writer.writeBoolean(isLost).writeBoolean(isLearner);
+            last.write(writer.writeVarLong(completedVersion).writeVarLong(targetVersion));
         }
     }
 

@@ -1,22 +1,29 @@
 package com.nivaro.velocity.raft;
 
+import com.nivaro.velocity.raft.Message.Acknowledgement;
 import com.nivaro.velocity.raft.Message.Append;
+import org.jspecify.annotations.Nullable;
 
-/** The owner of one epoch: it replicates entries, commits them and proves freshness rounds. */
+/** The owner of one epoch: it replicates entries, commits them, proves freshness rounds and changes the voters. */
 final class OwnerRole {
     private final ReplicaContext context;
     private final RaftLog log;
     private final Handover handover;
-    private final FollowerProgress[] followers;
+    private final MembershipChange membershipChange;
     private final long epochStartIndex;
+
+    /** The other voters and the learners. */
+    private FollowerProgress[] followers = new FollowerProgress[0];
+
+    private int ownMask;
+    private long provenRound;
 
     OwnerRole(ReplicaContext context, Handover handover) {
         this.context = context;
         this.handover = handover;
         log = context.log;
-        followers = context.peerIds.stream()
-                .map(peerId -> new FollowerProgress(context, peerId))
-                .toArray(FollowerProgress[]::new);
+        membershipChange = new MembershipChange(context);
+        updateFollowers();
         handover.reset();
         epochStartIndex = log.getLastIndex() + 1;
         log.append(new LogEntry(epochStartIndex, context.getEpoch(), new byte[] {EntryType.EPOCH_START}));
@@ -26,22 +33,51 @@ final class OwnerRole {
         return log.getAppliedIndex() >= epochStartIndex && !handover.isActive();
     }
 
-    FollowerProgress getFollower(int nodeId) {
+    /** Follows a change of the configuration or the map. */
+    void updateFollowers() {
+        ownMask = context.getOwnMask();
+        followers = context.listPeerIds().stream()
+                .map(peerId -> {
+                    FollowerProgress follower = findFollower(peerId);
+                    return follower != null ? follower : new FollowerProgress(context, peerId);
+                })
+                .toArray(FollowerProgress[]::new);
         for (FollowerProgress follower : followers) {
-            if (follower.nodeId == nodeId) {
-                return follower;
-            }
+            follower.updateMask();
         }
-        throw new IllegalStateException("nodeId=%d is not a follower".formatted(nodeId));
+    }
+
+    void receiveAcknowledgement(int nodeId, Acknowledgement acknowledgement) {
+        FollowerProgress follower = findFollower(nodeId);
+        if (follower != null) {
+            follower.receiveAcknowledgement(acknowledgement);
+        }
+    }
+
+    /**
+     * Drops what earlier incarnations of {@code nodeId} acknowledged. Returns whether it is provably a learner: this
+     * replica was still the owner after {@code nonce} arrived, and no configuration that can take effect has that voter.
+     */
+    boolean receiveNonce(int nodeId, long nonce) {
+        FollowerProgress follower = findFollower(nodeId);
+        if (follower == null) {
+            return false;
+        }
+        long nonceRound = follower.receiveNonce(nonce);
+        return follower.getMask() == 0 && isConfigurationCommitted() && provenRound >= nonceRound;
+    }
+
+    String describeMembershipChange() {
+        return membershipChange.describeProgress(followers);
     }
 
     /** CheckQuorum: returns whether a majority of verified replicas has answered within the election timeout. */
     boolean hasQuorum() {
-        int mask = context.ownMask;
+        int mask = ownMask;
         for (FollowerProgress follower : followers) {
-            mask |= follower.getSilenceNanos() <= context.options.electionTimeoutNanos() ? follower.mask : 0;
+            mask |= follower.getSilenceNanos() <= context.options.electionTimeoutNanos() ? follower.getMask() : 0;
         }
-        return context.configuration.isMajority(mask);
+        return context.getConfiguration().isMajority(mask);
     }
 
     void advanceCommitIndex() {
@@ -57,15 +93,28 @@ final class OwnerRole {
     /** Sends what is due, and returns the next deadline. */
     long sendAppends() {
         boolean hasCommitted = log.getCommitIndex() >= epochStartIndex;
+        for (FollowerProgress follower : followers) {
+            proveRound(follower.getEchoedRound());
+        }
+        if (isConfigurationCommitted() && !handover.isActive()) {
+            changeMembership();
+        }
+        Configuration configuration = context.getConfiguration();
+        if (hasCommitted) {
+            for (FollowerProgress follower : followers) {
+                boolean isMajority = !configuration.isJoint() && configuration.isMajority(ownMask | follower.getMask());
+                follower.rounds.proveRounds(isMajority, provenRound);
+            }
+        }
         int flags = context.rounds.startDueRound(context.nowNanos) ? Append.URGENT : 0;
-        handover.update(followers);
+        handover.update(followers, isConfigurationCommitted());
         long deadlineNanos = Long.MAX_VALUE;
-        // With at most three voters, the owner and any one follower are a majority.
-        long provenRound = followers.length == 0 ? context.rounds.getStartedRound() : 0;
         for (FollowerProgress follower : followers) {
             int campaignFlag = handover.takeCampaignSignal(follower) ? Append.CAMPAIGN : 0;
-            deadlineNanos = Math.min(deadlineNanos, follower.sendAppend(flags | campaignFlag, hasCommitted));
-            provenRound = Math.max(provenRound, follower.getEchoedRound());
+            deadlineNanos = Math.min(deadlineNanos, follower.sendAppend(flags | campaignFlag));
+        }
+        if (configuration.isMajority(ownMask)) {
+            provenRound = context.rounds.getStartedRound();
         }
         if (hasCommitted) {
             context.rounds.recordProof(provenRound, log.getCommitIndex());
@@ -73,15 +122,50 @@ final class OwnerRole {
         return deadlineNanos;
     }
 
+    /** Also requires a commit in this epoch, which rules out the uncommitted configurations of earlier owners. */
+    private boolean isConfigurationCommitted() {
+        return log.getCommitIndex() >= Math.max(epochStartIndex, log.configurations.getLatestIndex());
+    }
+
+    private void changeMembership() {
+        Configuration next = membershipChange.findNextConfiguration(followers, provenRound);
+        if (next != null) {
+            log.append(new LogEntry(log.getLastIndex() + 1, context.getEpoch(), next.encodePayload()));
+            updateFollowers();
+        }
+    }
+
+    private @Nullable FollowerProgress findFollower(int nodeId) {
+        for (FollowerProgress follower : followers) {
+            if (follower.nodeId == nodeId) {
+                return follower;
+            }
+        }
+        return null;
+    }
+
+    private void proveRound(long round) {
+        if (round <= provenRound) {
+            return;
+        }
+        int mask = ownMask;
+        for (FollowerProgress follower : followers) {
+            mask |= follower.getEchoedRound() >= round ? follower.getMask() : 0;
+        }
+        if (context.getConfiguration().isMajority(mask)) {
+            provenRound = round;
+        }
+    }
+
     private void commitIfReplicated(long index) {
         if (index < epochStartIndex || index <= log.getCommitIndex()) {
             return;
         }
-        int mask = log.getDurableIndex() >= index ? context.ownMask : 0;
+        int mask = log.getDurableIndex() >= index ? ownMask : 0;
         for (FollowerProgress follower : followers) {
-            mask |= follower.getVerifiedMatchIndex() >= index ? follower.mask : 0;
+            mask |= follower.getVerifiedMatchIndex() >= index ? follower.getMask() : 0;
         }
-        if (context.configuration.isCommitQuorum(mask)) {
+        if (context.getConfiguration().isCommitQuorum(mask)) {
             log.advanceCommitIndex(index);
         }
     }

@@ -29,6 +29,8 @@ final class RaftLog {
     /** Counted per entry beside its payload, so that limits in bytes also bound the number of entries. */
     private static final int ENTRY_OVERHEAD_BYTES = 64;
 
+    final ConfigurationHistory configurations;
+
     private final LogStorage storage;
     private final WriteTracker writes;
     private final int maxTailBytes;
@@ -45,7 +47,14 @@ final class RaftLog {
     private long unappliedBytes;
     private long tailBytes;
 
-    RaftLog(LogPoint checkpoint, List<LogEntry> recovered, LogStorage storage, WriteTracker writes, int maxTailBytes) {
+    RaftLog(
+            LogPoint checkpoint,
+            List<LogEntry> recovered,
+            ConfigurationHistory configurations,
+            LogStorage storage,
+            WriteTracker writes,
+            int maxTailBytes) {
+        this.configurations = configurations;
         this.storage = storage;
         this.writes = writes;
         this.maxTailBytes = maxTailBytes;
@@ -97,6 +106,10 @@ final class RaftLog {
         return new LogPosition(lastIndex, lastEpoch);
     }
 
+    LogPosition getDurablePosition() {
+        return getPosition(durableIndex);
+    }
+
     /** Returns the position of {@code index}, which is from the base to the last index. */
     LogPosition getPosition(long index) {
         return new LogPosition(index, getEpoch(index));
@@ -116,11 +129,11 @@ final class RaftLog {
         return getPosition(Math.max(commitIndex, findPossibleMatch(other)));
     }
 
-    /** Returns the entries in memory from {@code firstIndex}: at least one, then as many as fit {@code maxBytes}. */
-    List<LogEntry> listEntries(long firstIndex, int maxBytes) {
+    /** Returns entries in memory up to {@code maxIndex}: at least one, then as many as fit {@code maxBytes}. */
+    List<LogEntry> listEntries(long firstIndex, long maxIndex, int maxBytes) {
         List<LogEntry> result = new ArrayList<>();
         long byteCount = 0;
-        for (long index = firstIndex; index <= lastIndex; index++) {
+        for (long index = firstIndex; index <= maxIndex; index++) {
             LogEntry entry = getEntry(index);
             byteCount += entry.payload().length;
             if (byteCount > maxBytes && index > firstIndex) {
@@ -217,6 +230,7 @@ final class RaftLog {
         tailBytes = 0;
         epochByFirstIndex.clear();
         epochByFirstIndex.put(baseIndex, lastEpoch);
+        configurations.startAt(point);
     }
 
     private boolean conflictsWith(long index, long epoch) {
@@ -247,6 +261,9 @@ final class RaftLog {
         if (entry.epoch() != lastEpoch) {
             epochByFirstIndex.put(entry.index(), entry.epoch());
         }
+        if (entry.payload()[0] == EntryType.CONFIGURATION) {
+            configurations.addEntry(entry, appliedIndex);
+        }
         lastIndex = entry.index();
         lastEpoch = entry.epoch();
         entries[getSlot(lastIndex)] = entry;
@@ -262,6 +279,7 @@ final class RaftLog {
         }
         durableIndex = Math.min(durableIndex, lastIndex);
         epochByFirstIndex.tailMap(index).clear();
+        configurations.truncateFrom(index);
     }
 
     private void doubleCapacity() {

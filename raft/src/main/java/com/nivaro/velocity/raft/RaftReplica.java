@@ -13,9 +13,7 @@ import com.nivaro.velocity.raft.Message.VerifyRequest;
 import com.nivaro.velocity.raft.Message.VerifyResponse;
 import com.nivaro.velocity.raft.Message.Vote;
 import com.nivaro.velocity.raft.Message.VoteRequest;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +35,6 @@ public final class RaftReplica {
     private final Handover handover;
     private final Verification verification;
     private final LogCopy logCopy;
-    private final Map<Integer, Long> answeredNonceByPeer = new HashMap<>();
     private FollowerRole follower;
     private @Nullable OwnerRole owner;
     private long deadlineNanos;
@@ -45,8 +42,7 @@ public final class RaftReplica {
     /** Creates a replica whose state is at {@code checkpoint}. Each start needs a new {@code randomSeed}. */
     public RaftReplica(
             int nodeId,
-            List<Member> initialVoters,
-            int preferredOwnerId,
+            Membership membership,
             LogPoint checkpoint,
             RecoveredLog recoveredLog,
             LogStorage storage,
@@ -54,20 +50,8 @@ public final class RaftReplica {
             RaftOptions options,
             long randomSeed,
             long nowNanos) {
-        Configuration configuration = checkpoint.configuration().length == 0
-                ? new Configuration(initialVoters)
-                : Configuration.decode(checkpoint.configuration());
         context = new ReplicaContext(
-                nodeId,
-                configuration,
-                preferredOwnerId,
-                checkpoint,
-                recoveredLog,
-                storage,
-                host,
-                options,
-                randomSeed,
-                nowNanos);
+                nodeId, membership, checkpoint, recoveredLog, storage, host, options, randomSeed, nowNanos);
         log = context.log;
         election = new Election(context);
         handover = new Handover(context);
@@ -78,22 +62,26 @@ public final class RaftReplica {
 
     /** Handles a peer's message. A {@link MalformedDataException} leaves the replica unchanged. */
     public void receiveMessage(int fromNodeId, ByteReader body, long nowNanos) {
-        if (fromNodeId == context.nodeId || context.configuration.getMask(fromNodeId) == 0) {
+        if (fromNodeId == context.nodeId || fromNodeId == NO_NODE) {
             throw new MalformedDataException("fromNodeId=%d is not a peer of this replica".formatted(fromNodeId));
         }
         Message message = Message.read(body);
         beginInput(nowNanos);
         if (message.epoch() > getEpoch()) {
+            boolean isFenced = owner != null && message instanceof VerifyRequest;
             context.saveHardState(new HardState(
                     message.epoch(), NO_NODE, context.getHardState().isLost()));
             becomeFollower();
+            if (isFenced) {
+                election.expireTimeout();
+            }
         }
         boolean isCurrent = message.epoch() == getEpoch();
         switch (message) {
             case Append append when isCurrent -> receiveAppend(fromNodeId, append);
             case Acknowledgement acknowledgement -> {
                 if (isCurrent && owner != null) {
-                    owner.getFollower(fromNodeId).receiveAcknowledgement(acknowledgement);
+                    owner.receiveAcknowledgement(fromNodeId, acknowledgement);
                 }
             }
             case VoteRequest request when isCurrent -> election.receiveVoteRequest(fromNodeId, request);
@@ -211,8 +199,11 @@ public final class RaftReplica {
         return context.getEpoch();
     }
 
-    /** Returns {@code owner}, {@code follower}, {@code candidate} or {@code unverified}. */
+    /** Returns {@code owner}, {@code follower}, {@code candidate}, {@code learner} or {@code unverified}. */
     public String getRoleName() {
+        if (context.getOwnMask() == 0) {
+            return "learner";
+        }
         if (!context.isVerified) {
             return "unverified";
         }
@@ -238,6 +229,9 @@ public final class RaftReplica {
             return "a log write has waited more than %d ms for fsync"
                     .formatted(context.options.diskTimeoutNanos() / 1_000_000);
         }
+        if (owner != null) {
+            return owner.describeMembershipChange();
+        }
         return getOwnerNodeId() == NO_NODE ? "no owner: waiting for a majority of verified replicas" : "";
     }
 
@@ -261,7 +255,8 @@ public final class RaftReplica {
     /** Returns the point for a checkpoint of everything applied so far. */
     public LogPoint getAppliedPoint() {
         LogPosition position = log.getPosition(log.getAppliedIndex());
-        return new LogPoint(position.index(), position.epoch(), context.configuration.encode());
+        return new LogPoint(
+                position.index(), position.epoch(), getAppliedConfiguration().encode());
     }
 
     /** Reports a durable local checkpoint, so that the entries up to {@code index} can be released. */
@@ -285,7 +280,35 @@ public final class RaftReplica {
 
     public void onCheckpointFetchFailed(long nowNanos) {
         beginInput(nowNanos);
+        context.checkpointSources.recordFailure();
         context.checkpoints.finishFetch(context.activeNanos);
+    }
+
+    /**
+     * Sets what the cluster map says, which must be durable on this node. An older map is ignored. The owner then
+     * replicates to the new learners and changes the voters by itself.
+     */
+    public void setMembership(Membership membership) {
+        if (!membership.isOlderThan(context.getMembership())) {
+            context.setMembership(membership);
+            if (owner != null) {
+                owner.updateFollowers();
+            }
+            context.requestPoll();
+        }
+    }
+
+    /** Returns a {@link Membership#targetVersion} whose change is committed in full; the latest, except while joint. */
+    public long getCompletedTargetVersion() {
+        Configuration applied = getAppliedConfiguration();
+        return Math.max(
+                applied.isJoint() ? 0 : applied.getVersion(),
+                context.getMembership().completedVersion());
+    }
+
+    /** Returns the voters of the applied configuration; of both halves if it is joint. */
+    public List<Integer> getVoterIds() {
+        return getAppliedConfiguration().getVoterIds();
     }
 
     /** Hands ownership over as soon as a follower can take it, and never campaigns again. */
@@ -298,6 +321,10 @@ public final class RaftReplica {
     public void acceptDataLoss() {
         verification.acceptDataLoss();
         context.requestPoll();
+    }
+
+    private Configuration getAppliedConfiguration() {
+        return log.configurations.getConfiguration(log.getAppliedIndex());
     }
 
     private void beginInput(long nowNanos) {
@@ -332,13 +359,18 @@ public final class RaftReplica {
 
     private void answerNonce(int peerId, long nonce) {
         election.excludeVoter(peerId);
-        Long answeredNonce = answeredNonceByPeer.put(peerId, nonce);
-        if (owner != null && (answeredNonce == null || answeredNonce != nonce)) {
-            owner.getFollower(peerId).forgetAcknowledgements();
-        }
+        boolean isLearner = owner != null && owner.receiveNonce(peerId, nonce);
+        Membership membership = context.getMembership();
         context.sendWhenDurable(
                 peerId,
-                new VerifyResponse(getEpoch(), nonce, context.getHardState().isLost(), log.getLastPosition()));
+                new VerifyResponse(
+                        getEpoch(),
+                        nonce,
+                        context.getHardState().isLost(),
+                        isLearner,
+                        membership.completedVersion(),
+                        membership.targetVersion(),
+                        log.getLastPosition()));
     }
 
     private boolean isCopyingLog() {

@@ -5,16 +5,13 @@ import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /** The state and effects that all parts of a replica share. */
 final class ReplicaContext {
     private record DeferredMessage(long writeSequence, int nodeId, Message message) {}
 
     final int nodeId;
-    final int preferredOwnerId;
-    final Configuration configuration;
-    final List<Integer> peerIds;
-    final int ownMask;
     final RaftOptions options;
     final RaftHost host;
     final LogStorage storage;
@@ -22,6 +19,7 @@ final class ReplicaContext {
     final RaftLog log;
     final FreshnessRounds rounds;
     final CheckpointTracker checkpoints;
+    final CheckpointSources checkpointSources = new CheckpointSources(this);
     final SplittableRandom random;
 
     /** Distinguishes this start of the replica from every other. */
@@ -38,14 +36,15 @@ final class ReplicaContext {
     boolean isPollRequested = true;
 
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
+    private Membership membership;
+    private long lastSession;
     private HardState hardState;
     private long hardStateSequence;
     private int ownerNodeId = NO_NODE;
 
     ReplicaContext(
             int nodeId,
-            Configuration configuration,
-            int preferredOwnerId,
+            Membership membership,
             LogPoint checkpoint,
             RecoveredLog recovered,
             LogStorage storage,
@@ -54,17 +53,11 @@ final class ReplicaContext {
             long randomSeed,
             long nowNanos) {
         this.nodeId = nodeId;
-        this.configuration = configuration;
-        this.preferredOwnerId = preferredOwnerId;
+        this.membership = membership;
         this.storage = storage;
         this.host = host;
         this.options = options;
         this.nowNanos = nowNanos;
-        peerIds = configuration.listPeers(nodeId);
-        ownMask = configuration.getMask(nodeId);
-        if (ownMask == 0) {
-            throw new IllegalArgumentException("nodeId=%d is not among the voters %s".formatted(nodeId, peerIds));
-        }
         random = new SplittableRandom(new SplittableRandom(randomSeed).nextLong() + nowNanos);
         incarnation = random.nextLong();
         writes = new WriteTracker(options.diskTimeoutNanos());
@@ -85,6 +78,7 @@ final class ReplicaContext {
         log = new RaftLog(
                 checkpoint,
                 recovered.entries(),
+                new ConfigurationHistory(membership),
                 storage,
                 writes,
                 options.sizeLimits().tailBytes());
@@ -99,6 +93,37 @@ final class ReplicaContext {
 
     void requestPoll() {
         isPollRequested = true;
+    }
+
+    Membership getMembership() {
+        return membership;
+    }
+
+    void setMembership(Membership newMembership) {
+        membership = newMembership;
+    }
+
+    Configuration getConfiguration() {
+        return log.configurations.getLatest();
+    }
+
+    /** Returns 0 on a learner. */
+    int getOwnMask() {
+        return getConfiguration().getMask(nodeId);
+    }
+
+    /** Returns the other voters, learners and owner. */
+    List<Integer> listPeerIds() {
+        return Stream.of(getConfiguration().getVoterIds(), membership.holderIds(), List.of(ownerNodeId))
+                .flatMap(List::stream)
+                .filter(peerId -> peerId != nodeId && peerId != NO_NODE)
+                .distinct()
+                .toList();
+    }
+
+    /** Returns a number for a stream of entries that exceeds all earlier ones, also those of a removed follower. */
+    long createSession() {
+        return ++lastSession;
     }
 
     long getEpoch() {
@@ -132,6 +157,10 @@ final class ReplicaContext {
 
     /** Returns whether this replica may become the owner. */
     boolean canCampaign() {
+        return isHealthy() && getOwnMask() != 0;
+    }
+
+    boolean isHealthy() {
         return isVerified && !isShuttingDown && !checkpoints.isFetching() && !writes.isStalled();
     }
 

@@ -15,7 +15,7 @@ final class TestGroup {
 
     private record Envelope(int fromNodeId, int toNodeId, byte[] body) {}
 
-    final List<Member> voters;
+    Membership membership;
     final RaftOptions options;
     final List<TestNode> nodes = List.of(new TestNode(this, 1), new TestNode(this, 2), new TestNode(this, 3));
 
@@ -30,9 +30,11 @@ final class TestGroup {
 
     TestGroup(RaftOptions options, String... zones) {
         this.options = options;
-        voters = nodes.stream()
-                .map(node -> new Member(node.id, zones[node.id - 1]))
-                .toList();
+        membership = Membership.createInitial(
+                nodes.stream()
+                        .map(node -> new Member(node.id, zones[node.id - 1]))
+                        .toList(),
+                1);
         nodes.forEach(TestNode::startWithEmptyDisk);
     }
 

@@ -46,7 +46,7 @@ final class TestNode implements RaftHost, LogStorage {
         RecoveredLog log = new RecoveredLog(
                 hardState, List.copyOf(entries.tailMap(checkpoint.index() + 1).values()), condition);
         replica = new RaftReplica(
-                id, group.voters, 1, checkpoint, log, this, this, group.options, ++group.startCount, group.nowNanos);
+                id, group.membership, checkpoint, log, this, this, group.options, ++group.startCount, group.nowNanos);
         isRunning = true;
     }
 

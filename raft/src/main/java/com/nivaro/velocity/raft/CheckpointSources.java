@@ -1,0 +1,49 @@
+package com.nivaro.velocity.raft;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Selects where a checkpoint is copied from. A learner prefers the replica of its own zone, then a follower, so that a
+ * move loads neither the links between zones nor the owner. It keeps its source while copies succeed, because a second
+ * copy from the same replica transfers only the new files.
+ */
+final class CheckpointSources {
+    /** A single failure can be an interrupted copy, which resumes. */
+    private static final int FAILURES_PER_SOURCE = 2;
+
+    private final ReplicaContext context;
+    private int failureCount;
+
+    CheckpointSources(ReplicaContext context) {
+        this.context = context;
+    }
+
+    /** Starts a fetch, unless one is running, because {@code peerId} no longer has the entries that are needed. */
+    void startFetch(int peerId) {
+        if (context.checkpoints.canStartFetch(context.activeNanos)) {
+            context.checkpoints.startFetch(context.getOwnMask() == 0 ? selectLearnerSource(peerId) : peerId);
+        }
+    }
+
+    void recordFailure() {
+        failureCount++;
+    }
+
+    private int selectLearnerSource(int peerId) {
+        Membership membership = context.getMembership();
+        List<String> ownZones = membership.targetVoters().stream()
+                .filter(member -> member.nodeId() == context.nodeId)
+                .map(Member::zone)
+                .toList();
+        Stream<Integer> reachableIds = membership.voters().stream()
+                .filter(voter -> voter.nodeId() != context.nodeId && context.host.isWritable(voter.nodeId()))
+                .sorted(Comparator.comparing((Member voter) -> !ownZones.contains(voter.zone()))
+                        .thenComparing(voter -> voter.nodeId() == context.getOwnerNodeId()))
+                .map(Member::nodeId);
+        List<Integer> sourceIds =
+                Stream.concat(reachableIds, Stream.of(peerId)).distinct().toList();
+        return sourceIds.get(failureCount / FAILURES_PER_SOURCE % sourceIds.size());
+    }
+}
