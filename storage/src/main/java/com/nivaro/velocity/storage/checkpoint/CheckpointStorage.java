@@ -1,4 +1,9 @@
 package com.nivaro.velocity.storage.checkpoint;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.List;
+import java.util.Map;
 
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,12 +22,13 @@ public final class CheckpointStorage implements AutoCloseable {
 
     private static final long MIN_COMPACTION_BYTES_PER_SECOND = 48L << 20;
     private static final double AVERAGING_SECONDS = 30;
+    private static final Pattern PARTITION_NAME = Pattern.compile("partition-(\\d{1,4})(\\.damaged)?");
 
     private final Path directory;
     private final RocksResources rocksResources;
     private final Pacer writePacer;
     private final Pacer transferPacer;
-    private final Queue<PartitionStore> stores = new ConcurrentLinkedQueue<>();
+    private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
     private long sampledCheckpointBytes;
     private double checkpointBytesPerSecond;
 
@@ -40,7 +46,7 @@ public final class CheckpointStorage implements AutoCloseable {
      * replaced by an empty one that reports {@link PartitionStore#wasDamaged}.
      */
     public PartitionStore openPartition(int partition) throws IOException {
-        var paths = new PartitionPaths(directory.resolve("partition-" + partition));
+        PartitionPaths paths = getPaths(partition);
         PartitionStore store;
         try {
             store = openStore(partition, paths, false);
@@ -50,8 +56,34 @@ public final class CheckpointStorage implements AutoCloseable {
             Directories.renameDurably(paths.root(), paths.getQuarantine());
             store = openStore(partition, paths, true);
         }
-        stores.add(store);
+        stores.put(partition, store);
         return store;
+    }
+
+    /** Returns the partitions that have a directory in {@code directory}, or what an interrupted deletion has left. */
+    public static List<Integer> listPartitions(Path directory) throws IOException {
+        return !Files.exists(directory)
+                ? List.of()
+                : Directories.listChildren(directory).stream()
+                        .map(child -> PARTITION_NAME.matcher(child.getFileName().toString()))
+                        .filter(Matcher::matches)
+                        .map(name -> Integer.valueOf(name.group(1)))
+                        .distinct()
+                        .toList();
+    }
+
+    /** Closes the partition's store if it is open, and deletes its files. A crash leaves all of them or none in use. */
+    public void deletePartition(int partition) throws IOException {
+        PartitionStore store = stores.remove(partition);
+        if (store != null) {
+            store.close();
+        }
+        PartitionPaths paths = getPaths(partition);
+        Directories.deleteRecursively(paths.getQuarantine());
+        if (Files.exists(paths.root())) {
+            Directories.renameDurably(paths.root(), paths.getQuarantine());
+            Directories.deleteRecursively(paths.getQuarantine());
+        }
     }
 
     /**
@@ -70,8 +102,12 @@ public final class CheckpointStorage implements AutoCloseable {
     /** Closes every partition store too, after its current checkpoint and lookups. */
     @Override
     public void close() {
-        stores.forEach(PartitionStore::close);
+        stores.values().forEach(PartitionStore::close);
         rocksResources.close();
+    }
+
+    private PartitionPaths getPaths(int partition) {
+        return new PartitionPaths(directory.resolve("partition-" + partition));
     }
 
     private PartitionStore openStore(int partition, PartitionPaths paths, boolean wasDamaged) throws IOException {

@@ -119,7 +119,9 @@ final class GroupWriter implements AutoCloseable {
         int offset = segmentOffset + GroupHeader.BYTES;
         for (WalRecord record : records) {
             PartitionIndex index = Objects.requireNonNull(indexes.get(record.partition()));
-            if (!index.applyRecord(record, segment.number(), offset)) {
+            if (record.type() == WalRecord.REMOVAL) {
+                indexes.remove(record.partition());
+            } else if (!index.applyRecord(record, segment.number(), offset)) {
                 throw new IllegalStateException("index=%d does not continue the log of partition=%d"
                         .formatted(record.index(), record.partition()));
             }

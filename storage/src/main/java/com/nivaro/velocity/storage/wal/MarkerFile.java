@@ -1,4 +1,5 @@
 package com.nivaro.velocity.storage.wal;
+import com.nivaro.velocity.protocol.ClusterLayout;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
@@ -34,7 +35,7 @@ public final class MarkerFile {
     private static final int STARTING_RUN_OFFSET = 16;
     private static final int SEQUENCE_OFFSET = 24;
     private static final long VERIFIED_FLAGS_OFFSET = 64;
-    private static final int FILE_BYTES = (int) VERIFIED_FLAGS_OFFSET + Limits.MAX_PARTITION_COUNT;
+    private static final int FILE_BYTES = (int) VERIFIED_FLAGS_OFFSET + ClusterLayout.METADATA_PARTITION + 1;
 
     private final MemorySegment memory;
 

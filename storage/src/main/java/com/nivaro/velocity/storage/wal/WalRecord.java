@@ -22,6 +22,8 @@ record WalRecord(byte type, int partition, long index, long epoch, long previous
 
     /** Acknowledged writes may be missing, which the next {@link #HARD_STATE} will remember. */
     static final byte LOST = 4;
+    /** The replica has left this node, which voids all of its earlier records. */
+    static final byte REMOVAL = 5;
 
     static final int HEADER_BYTES = 37;
 
@@ -33,6 +35,10 @@ record WalRecord(byte type, int partition, long index, long epoch, long previous
 
     static WalRecord createHardState(int partition, byte[] hardState) {
         return new WalRecord(HARD_STATE, partition, 0, 0, 0, hardState);
+    }
+
+    static WalRecord createRemoval(int partition) {
+        return new WalRecord(REMOVAL, partition, 0, 0, 0, NO_PAYLOAD);
     }
 
     static WalRecord createLossFlag(int partition) {

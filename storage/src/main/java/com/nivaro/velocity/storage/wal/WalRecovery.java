@@ -1,4 +1,5 @@
 package com.nivaro.velocity.storage.wal;
+import java.util.concurrent.ConcurrentHashMap;
 
 import com.nivaro.velocity.raft.LogEntry;
 import com.nivaro.velocity.raft.RecoveredLog;
@@ -78,7 +79,7 @@ final class WalRecovery {
     }
 
     Map<Integer, PartitionIndex> getIndexes() {
-        Map<Integer, PartitionIndex> indexes = new TreeMap<>();
+        Map<Integer, PartitionIndex> indexes = new ConcurrentHashMap<>();
         scans.forEach((partition, scan) -> indexes.put(partition, scan.index));
         return indexes;
     }
@@ -146,6 +147,10 @@ final class WalRecovery {
     private void applyRecord(WalRecord record, int segmentNumber, int offset) {
         PartitionScan scan = scans.get(record.partition());
         if (scan == null) {
+            return;
+        }
+        if (record.type() == WalRecord.REMOVAL) {
+            scans.put(record.partition(), new PartitionScan(record.partition(), scan.checkpoint));
             return;
         }
         boolean applied = scan.index.applyRecord(record, segmentNumber, offset);

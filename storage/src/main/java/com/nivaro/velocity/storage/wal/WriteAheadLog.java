@@ -76,6 +76,14 @@ public final class WriteAheadLog implements AutoCloseable {
         return log;
     }
 
+    /** Adds the empty log of a replica that comes to this node, before {@link ShardLog#openPartition}. */
+    public RecoveredLog createPartition(int partition) {
+        if (indexes.putIfAbsent(partition, new PartitionIndex(partition, 0)) != null) {
+            throw new IllegalStateException("partition=%d is already in the log".formatted(partition));
+        }
+        return new RecoveredLog(new byte[0], List.of(), RecoveredLog.Condition.LOST);
+    }
+
     /** Returns what recovery found for {@code partition}, once. */
     public RecoveredLog takeRecoveredLog(int partition) {
         return requirePartition(recoveredLogs.remove(partition), partition);

@@ -1,4 +1,5 @@
 package com.nivaro.velocity.storage.wal;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import static com.nivaro.velocity.storage.wal.WalFixture.BLOCK_BYTES;
 import static com.nivaro.velocity.storage.wal.WalFixture.SEGMENT_BYTES;
@@ -53,6 +54,25 @@ final class WriteAheadLogTest {
         assertEntries(wal.recovered.get(1).entries(), 1, 3);
         assertThat(wal.recovered.get(0).hardState()).isEmpty();
         assertThat(wal.recovered.get(1).hardState()).containsExactly(7);
+    }
+
+    @Test
+    void forgetsDeletedPartitionAndRecoversOnlyItsNewLog() throws IOException {
+        wal.appendEntries(0, 1, 40, 1);
+        wal.appendEntries(1, 1, 2, 1);
+        AtomicBoolean isDeleted = new AtomicBoolean();
+        wal.shard.deletePartition(0, () -> isDeleted.set(true));
+        wal.commit();
+        wal.shard.submitBatch();
+        assertThat(isDeleted).isTrue();
+        assertThat(wal.log.createPartition(0).condition()).isEqualTo(Condition.LOST);
+        wal.logs.set(0, wal.shard.openPartition(0));
+        wal.restart();
+        assertConditions(Condition.LOST, Condition.VERIFIED);
+        assertThat(wal.recovered.get(0).entries()).isEmpty();
+        wal.appendEntries(0, 1, 3, 2);
+        wal.restart();
+        assertEntries(wal.recovered.get(0).entries(), 1, 3);
     }
 
     @Test

@@ -1,0 +1,46 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.List;
+
+/**
+ * A change to the {@link MetadataState}. Repeating one has no further effect, so clients retry freely. The body of
+ * {@link FrameType#METADATA_COMMAND} is a dry-run flag and a command, and the answer is the resulting state.
+ */
+public sealed interface MetadataCommand {
+    static MetadataCommand read(ByteReader reader) {
+        int code = reader.readByte();
+        return switch (code) {
+            case Rebalance.CODE ->
+                new Rebalance(reader.readList(NodeAddress::read), reader.readList(ByteReader::readVarInt));
+            case RemoveNodes.CODE -> new RemoveNodes(reader.readList(ByteReader::readVarInt));
+            default -> throw new MalformedDataException("unknown metadata command %d".formatted(code));
+        };
+    }
+
+    void write(ByteWriter writer);
+
+    /**
+     * Adds and drains nodes, either list possibly empty, and replaces the plan by one that balances the active nodes.
+     * Adding a node that is already a member updates its address and cancels its drain.
+     */
+    record Rebalance(List<NodeAddress> addedNodes, List<Integer> drainedNodeIds) implements MetadataCommand {
+        private static final int CODE = 1;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(CODE)
+                    .writeList(addedNodes, NodeAddress::write)
+                    .writeList(drainedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId));
+        }
+    }
+
+    /** Removes nodes that hold no replicas. */
+    record RemoveNodes(List<Integer> nodeIds) implements MetadataCommand {
+        private static final int CODE = 2;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(CODE).writeList(nodeIds, (nodeId, out) -> out.writeVarLong(nodeId));
+        }
+    }
+}

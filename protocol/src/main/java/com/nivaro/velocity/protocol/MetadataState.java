@@ -1,0 +1,73 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.List;
+import java.util.stream.Collectors;
+
+/**
+ * Everything that the metadata group has agreed on. Immutable.
+ *
+ * @param version rises with every committed change; the {@code with} methods keep it
+ * @param founderChecksum identifies the initial nodes, from which every founding node computes the first layout
+ * @param plan the moves that remain after those that {@code layout} shows in progress
+ * @param removedNodeIds never used again, so that a removed node cannot return with its old data
+ * @param schemaTexts the YAML of each schema version, oldest first
+ */
+public record MetadataState(
+        long version,
+        int founderChecksum,
+        ClusterLayout layout,
+        List<PlannedMove> plan,
+        List<Integer> removedNodeIds,
+        List<String> schemaTexts) {
+    public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
+        int founderChecksum = layout.getNodes().stream()
+                .map(node -> node.id() + ":" + node.zone())
+                .collect(Collectors.joining(","))
+                .hashCode();
+        return new MetadataState(1, founderChecksum, layout, List.of(), List.of(), List.of(schemaText));
+    }
+
+    public static MetadataState read(ByteReader reader) {
+        MetadataState state = new MetadataState(
+                reader.readVarLong(),
+                reader.readInt(),
+                ClusterLayout.read(reader),
+                reader.readList(PlannedMove::read),
+                reader.readList(ByteReader::readVarInt),
+                reader.readList(ByteReader::readString));
+        for (PlannedMove move : state.plan) {
+            if (state.layout.findNode(move.nodeId()) == null
+                    || (move.partition() >= state.layout.getPartitionCount()
+                            && move.partition() != ClusterLayout.METADATA_PARTITION)) {
+                throw new MalformedDataException("%s names an unknown node or partition".formatted(move));
+            }
+        }
+        return state;
+    }
+
+    public void write(ByteWriter writer) {
+        layout.write(writer.writeVarLong(version).writeInt(founderChecksum));
+        writer.writeList(plan, PlannedMove::write)
+                .writeList(removedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId))
+                .writeList(schemaTexts, (text, out) -> out.writeString(text));
+    }
+
+    /** Returns the number of moves that are planned or in progress. */
+    public int countRemainingMoves() {
+        return plan.size()
+                + (int) layout.streamGroups().filter(layout::isMoving).count();
+    }
+
+    public MetadataState withVersion(long newVersion) {
+        return new MetadataState(newVersion, founderChecksum, layout, plan, removedNodeIds, schemaTexts);
+    }
+
+    public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
+        return new MetadataState(
+                version, founderChecksum, newLayout, List.copyOf(newPlan), removedNodeIds, schemaTexts);
+    }
+
+    public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
+        return new MetadataState(version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemaTexts);
+    }
+}
