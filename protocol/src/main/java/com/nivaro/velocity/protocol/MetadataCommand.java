@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * A change to the {@link MetadataState}. Repeating one has no further effect, so clients retry freely. The body of
- * {@link FrameType#METADATA_COMMAND} is a dry-run flag and a command, and the answer is the resulting state.
+ * {@code METADATA_COMMAND} is a dry-run flag and a command, and the answer is the resulting state.
  */
 public sealed interface MetadataCommand {
     static MetadataCommand read(ByteReader reader) {

@@ -1,10 +1,9 @@
 package com.nivaro.velocity.storage.wal;
-import com.nivaro.velocity.protocol.ClusterLayout;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

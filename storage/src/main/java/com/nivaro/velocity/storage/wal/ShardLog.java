@@ -1,10 +1,10 @@
 package com.nivaro.velocity.storage.wal;
-import java.util.ArrayDeque;
-import java.util.Queue;
 
 import com.nivaro.velocity.raft.LogStorage;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /** One shard's access to the write-ahead log. It collects the writes of the shard's partitions into batches. */

@@ -1,5 +1,4 @@
 package com.nivaro.velocity.storage.wal;
-import java.util.concurrent.ConcurrentHashMap;
 
 import com.nivaro.velocity.raft.LogEntry;
 import com.nivaro.velocity.raft.RecoveredLog;
@@ -12,7 +11,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

@@ -1,5 +1,4 @@
 package com.nivaro.velocity.storage.wal;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import static com.nivaro.velocity.storage.wal.WalFixture.BLOCK_BYTES;
 import static com.nivaro.velocity.storage.wal.WalFixture.SEGMENT_BYTES;
@@ -20,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
