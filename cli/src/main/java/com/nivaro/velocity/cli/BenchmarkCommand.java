@@ -121,7 +121,7 @@ final class BenchmarkCommand implements Callable<Integer> {
                         cpus,
                         plan.shardCount(),
                         plan.partitionCount(),
-                        plan.usesTls() ? ", TLS" : "",
+                        (plan.usesTls() ? ", TLS" : "") + (plan.usesAuthentication() ? ", authentication" : ""),
                         pollsIdleCpus ? ", idle polling" : "");
     }
 

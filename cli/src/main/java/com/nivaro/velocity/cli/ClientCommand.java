@@ -38,6 +38,7 @@ abstract class ClientCommand implements Callable<Integer> {
         try (VelocityClient client = VelocityClient.builder()
                 .servers(cluster.getServers())
                 .tls(cluster.createClientTls())
+                .credential(cluster.createCredential())
                 .timeout(timeout)
                 .connect()) {
             Output output = sendRequests(client);

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.client.ClientTls;
+import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.util.List;
@@ -18,6 +19,12 @@ final class ClusterOptions {
 
     @Option(names = "--ca-file", paramLabel = "F", description = "Use TLS, and trust the PEM certificates in F.")
     private @Nullable Path caFile;
+
+    @Option(
+            names = "--credential-file",
+            paramLabel = "F",
+            description = "Default: $" + Credential.ENVIRONMENT_VARIABLE + ", or a local cluster's admin credential.")
+    private @Nullable Path credentialFile;
 
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean json;
@@ -39,6 +46,14 @@ final class ClusterOptions {
             return ClientTls.fromCaFile(caFile);
         }
         return directory == null ? null : new LocalCluster(directory).createClientTls();
+    }
+
+    /** Returns null if no option, environment variable or local cluster provides a credential. */
+    @Nullable
+    Credential createCredential() {
+        Credential credential =
+                credentialFile == null ? Credential.fromEnvironment() : Credential.fromFile(credentialFile);
+        return credential != null || directory == null ? credential : new LocalCluster(directory).createCredential();
     }
 
     /** Returns the zones that this machine can send from: none with {@code --servers}. */

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -38,6 +39,12 @@ final class ClusterShapeOptions {
     @Option(names = "--tls", negatable = true, description = "Use TLS, with a CA that is generated for the cluster.")
     private @Nullable Boolean usesTls;
 
+    @Option(
+            names = "--auth",
+            negatable = true,
+            description = "Require credentials, and generate one for an admin. Implies --tls.")
+    private @Nullable Boolean usesAuthentication;
+
     /** Checks the schema, which cannot be replaced once the cluster exists. */
     ClusterSettings getSettings() {
         if (schemaFile != null) {
@@ -48,6 +55,14 @@ final class ClusterShapeOptions {
             }
         }
         return new ClusterSettings(
-                nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, null, usesTls);
+                nodeCount,
+                basePort,
+                schemaFile,
+                cpusPerNode,
+                shardCount,
+                partitionCount,
+                null,
+                (usesTls == null && Objects.equals(usesAuthentication, true)) ? usesAuthentication : usesTls,
+                usesAuthentication);
     }
 }

@@ -34,7 +34,12 @@ final class LoadCommand implements Callable<Integer> {
                 cluster.getZones().stream().collect(Collectors.toMap(Function.identity(), cluster::getThreadFactory));
         LoadReport report = LoadRun.execute(
                 workload,
-                new LoadOptions(cluster.getServers(), cluster.createClientTls(), threadFactoryByZone, System.err));
+                new LoadOptions(
+                        cluster.getServers(),
+                        cluster.createClientTls(),
+                        cluster.createCredential(),
+                        threadFactoryByZone,
+                        System.err));
         System.out.println(cluster.isJson() ? report.toJson() : report.toTable().stripTrailing());
         return report.violationCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE;
     }

@@ -40,7 +40,7 @@ final class ScenarioCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
     private static final ClusterSettings SETTINGS =
-            new ClusterSettings(6, null, null, null, 1, 6, Duration.ofMillis(2), null);
+            new ClusterSettings(6, null, null, null, 1, 6, Duration.ofMillis(2), null, null);
     private static final Map<String, String> WORKLOAD = Map.of(
             "rate",
             "300",

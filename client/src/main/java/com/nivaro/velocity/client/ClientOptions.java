@@ -14,4 +14,5 @@ record ClientOptions(
         ThreadFactory threadFactory,
         boolean readYourWrites,
         int maxInFlight,
-        @Nullable ClientTls tls) {}
+        @Nullable ClientTls tls,
+        @Nullable Credential credential) {}

@@ -3,13 +3,16 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.Welcome;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +21,8 @@ final class ClusterMetadata {
     private final ClusterLayout layout;
     private final SchemaDescriptor schema;
     private final Map<String, StreamCodec> streams = new LinkedHashMap<>();
+
+    private final Map<String, ValueHasher> hashersByStream = new ConcurrentHashMap<>();
 
     /** By partition; null without read-your-writes. */
     private final @Nullable AtomicLongArray writtenOffsets;
@@ -51,6 +56,15 @@ final class ClusterMetadata {
                     "unknown stream '%s'; the schema has %s".formatted(name, streams.keySet()));
         }
         return stream;
+    }
+
+    /** Adopts the keys of a compatible node. There are more of them after the credential has gained a role. */
+    void addHashKeys(List<HashKey> keys) {
+        keys.forEach(key -> getHasher(key.stream()).setKey(key));
+    }
+
+    ValueHasher getHasher(String streamName) {
+        return hashersByStream.computeIfAbsent(streamName, ValueHasher::new);
     }
 
     /** Writes a validated key and returns its partition. */

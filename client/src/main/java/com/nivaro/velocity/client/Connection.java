@@ -125,6 +125,10 @@ final class Connection {
                 }
                 int prefixOffset = FrameType.HELLO.beginFrame(output);
                 new Hello(Hello.Role.CLIENT, shardIndex).write(output);
+                Credential credential = pool.getCredential();
+                if (credential != null) {
+                    output.writeString(credential.getSecret());
+                }
                 output.endLengthPrefix(prefixOffset);
                 flush();
             }
@@ -237,7 +241,13 @@ final class Connection {
             }
         } else if (type == FrameType.RESPONSE) {
             frame.readVarLong();
-            throw new VelocityException(ErrorCode.fromWireCode(frame.readByte()), frame.readString());
+            VelocityException refusal =
+                    new VelocityException(ErrorCode.fromWireCode(frame.readByte()), frame.readString());
+            if (refusal.getCode() != ErrorCode.UNAUTHENTICATED) {
+                throw refusal;
+            }
+            reconnect(describeFailure(refusal));
+            pool.onCredentialRefused(refusal);
         } else {
             throw new MalformedDataException("unexpected frame type %s".formatted(type));
         }

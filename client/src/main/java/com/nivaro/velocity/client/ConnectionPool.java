@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.Welcome;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
@@ -35,6 +36,7 @@ final class ConnectionPool {
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
     private PartitionRoute[] routes = {};
     private volatile @Nullable ClusterMetadata metadata;
+    private @Nullable VelocityException credentialRefusal;
 
     ConnectionPool(Dispatcher dispatcher, EventLoop eventLoop, ClientOptions options) {
         this.dispatcher = dispatcher;
@@ -69,6 +71,25 @@ final class ConnectionPool {
     @Nullable
     ClientTls getTls() {
         return options.tls();
+    }
+
+    @Nullable
+    Credential getCredential() {
+        return options.credential();
+    }
+
+    /** Returns why every request fails at once, or null if some node may accept the credential. */
+    @Nullable
+    VelocityException getCredentialRefusal() {
+        return credentialRefusal;
+    }
+
+    /** One refusal is not final while another connection works, because nodes adopt a new credential one by one. */
+    void onCredentialRefused(VelocityException refusal) {
+        if (connectionsByNode.values().stream().flatMap(List::stream).noneMatch(Connection::isReady)) {
+            credentialRefusal = refusal;
+            dispatcher.dispatchWaitingRequests();
+        }
     }
 
     PartitionRoute getRoute(int partition) {
@@ -111,6 +132,7 @@ final class ConnectionPool {
             return false;
         }
         cluster.requireCompatible(welcome, node.id());
+        cluster.addHashKeys(welcome.hashKeys());
         if (welcome.shardCount() != getConnections(node.id()).size()) {
             reconnectNode(cluster.getLayout(), node.id(), connection.getAddress(), welcome.shardCount());
             return false;
@@ -119,6 +141,7 @@ final class ConnectionPool {
     }
 
     void onReady(List<PartitionOwner> owners) {
+        credentialRefusal = null;
         owners.forEach(this::updateOwner);
         dispatcher.dispatchWaitingRequests();
     }
@@ -140,6 +163,7 @@ final class ConnectionPool {
     private void connectCluster(InetSocketAddress seedAddress, Welcome welcome) {
         ClusterLayout layout = welcome.layout();
         ClusterMetadata cluster = new ClusterMetadata(layout, welcome.schema(), options.readYourWrites());
+        cluster.addHashKeys(welcome.hashKeys());
         List<String> zones =
                 layout.getReplicas(0).stream().map(NodeAddress::zone).toList();
         String zone = options.zone();

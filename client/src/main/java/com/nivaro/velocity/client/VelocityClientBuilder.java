@@ -23,6 +23,7 @@ public final class VelocityClientBuilder {
     private boolean readYourWrites;
     private int maxInFlight = 65_536;
     private @Nullable ClientTls tls;
+    private @Nullable Credential credential;
 
     VelocityClientBuilder() {}
 
@@ -79,13 +80,19 @@ public final class VelocityClientBuilder {
         return this;
     }
 
+    /** Sets what the client authenticates with, as in {@code Credential.fromFile(path)}. The default is null: nothing. */
+    public VelocityClientBuilder credential(@Nullable Credential clientCredential) {
+        credential = clientCredential;
+        return this;
+    }
+
     /** Returns a client that connects in the background. Its calls wait for a node until their own timeout. */
     public VelocityClient build() {
         if (servers.isEmpty()) {
             throw new VelocityException(ErrorCode.INVALID_INPUT, "servers is required");
         }
         return new VelocityClient(
-                new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls));
+                new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls, credential));
     }
 
     /** Returns a client once a node has answered. Throws {@code NO_QUORUM} after the timeout or 5 s, whichever is longer. */

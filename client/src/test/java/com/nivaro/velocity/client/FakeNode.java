@@ -108,11 +108,12 @@ final class FakeNode {
                             socket,
                             FrameType.WELCOME,
                             new Welcome(
-                                            nodeId,
-                                            shardCount,
-                                            cluster.layout,
-                                            schema,
-                                            List.copyOf(cluster.owners.values()))::write);
+                                    nodeId,
+                                    shardCount,
+                                    cluster.layout,
+                                    schema,
+                                    List.copyOf(cluster.owners.values()),
+                                    List.of())::write);
                 } else if (!silentSockets.contains(socket)) {
                     FakeRequest request = new FakeRequest(
                             socket,

@@ -8,6 +8,7 @@ import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
@@ -28,8 +29,8 @@ public final class ResponseTarget implements FuzzTarget {
         ClusterMetadata cluster = new ClusterMetadata(Inputs.LAYOUT, Inputs.SCHEMA.getDescriptor(), true);
         StreamCodec stream = cluster.getStream(STREAM);
         // A submitter without servers sends nothing, and returns each request with its decoder.
-        Submitter submitter =
-                new Submitter(new ClientOptions(List.of(), null, Duration.ofSeconds(1), Thread::new, true, 10, null));
+        Submitter submitter = new Submitter(
+                new ClientOptions(List.of(), null, Duration.ofSeconds(1), Thread::new, true, 10, null, null));
         submitter.close();
         Call call = new Call(submitter, cluster, 0);
         Event event = Event.withId("e").with("card", "c").with("merchant", "m").with("amount", 1);
@@ -59,7 +60,13 @@ public final class ResponseTarget implements FuzzTarget {
         new ShardStatus(List.of(new ShardStatus.Replica(0, "owner", 1, 1, 2, 3, "problem")), Map.of("count", 1L))
                 .write(status);
         ByteWriter welcome = encodeBytes(6);
-        new Welcome(1, 1, Inputs.LAYOUT, Inputs.SCHEMA.getDescriptor(), List.of(new PartitionOwner(0, 1, 1)))
+        new Welcome(
+                        1,
+                        1,
+                        Inputs.LAYOUT,
+                        Inputs.SCHEMA.getDescriptor(),
+                        List.of(new PartitionOwner(0, 1, 1)),
+                        List.of(new HashKey("s", 1, 2)))
                 .write(welcome);
         return List.of(
                 encodeBytes(0, 1, 2, 3, 1, 1, 1, 2, 1, 4, 1, 6).toByteArray(),

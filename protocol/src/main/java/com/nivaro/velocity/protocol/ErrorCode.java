@@ -21,7 +21,11 @@ public enum ErrorCode {
     POSITION_NOT_REACHED(13, 503, true),
     OUTCOME_UNKNOWN(14, 504, true),
     /** The other side has another protocol version or belongs to another cluster. */
-    INCOMPATIBLE(15, 400, false);
+    INCOMPATIBLE(15, 400, false),
+    /** The credential is missing, unknown or revoked. */
+    UNAUTHENTICATED(30, 401, false),
+    /** The credential lacks a role. */
+    FORBIDDEN(31, 403, false);
 
     private final int wireCode;
     private final int httpStatus;

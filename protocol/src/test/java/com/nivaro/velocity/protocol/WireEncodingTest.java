@@ -75,7 +75,8 @@ class WireEncodingTest {
                 6,
                 new ClusterLayout(new UUID(1, 2), 18, ClusterLayoutTest.createNodes(3)),
                 schema,
-                List.of(new PartitionOwner(4, 2, 9)));
+                List.of(new PartitionOwner(4, 2, 9)),
+                List.of(new HashKey("transactions", 1, -2)));
         ByteWriter writer = new ByteWriter();
         welcome.write(writer);
         assertThat(Welcome.read(new ByteReader(writer.toByteArray())))

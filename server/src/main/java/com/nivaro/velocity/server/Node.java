@@ -17,6 +17,7 @@ import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.PeerAddresses;
 import com.nivaro.velocity.server.network.PeerMonitor;
 import com.nivaro.velocity.server.network.ShardThread;
+import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
@@ -46,7 +47,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -113,6 +113,7 @@ public final class Node implements AutoCloseable {
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         List.of(RaftReplica.class, Shard.class, PartitionState.class, FrameType.class, ShardThread.class)
                 .forEach(ClassPreloader::loadPackage);
+        ThreadPinner pinner = config.pinsThreads() ? new ThreadPinner(config.shardCount()) : null;
         NodeAddress self = config.layout().getNode(config.nodeId());
         NodeTls tls = config.tlsFiles() == null ? null : register(new NodeTls(config.tlsFiles(), self.host()));
         NodeIdentity identity = NodeIdentity.fromConfig(config);
@@ -124,14 +125,16 @@ public final class Node implements AutoCloseable {
         Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, storage);
         WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints));
 
+        NodeSecurity security = register(new NodeSecurity(config.security(), config.nodeId()));
         NetworkContext context = new NetworkContext(
                 config,
                 new NodeHello(config, identity.computeClusterFingerprint()),
                 new PeerAddresses(config.layout().getNodes()),
+                security,
                 new PeerMonitor(),
                 tls);
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
-        startPeriodicTasks(monitor, context, storage);
+        ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context, storage);
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             shards.add(new ShardThread(shardIndex, context, log, monitor));
         }
@@ -146,7 +149,11 @@ public final class Node implements AutoCloseable {
         register(new Acceptor(context, shards, transfers::serveTransfer)).startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
-        register(startGateway(self, tls));
+        register(startGateway(self, tls, security));
+        if (pinner != null) {
+            // Not earlier: thread pools are sized by the CPU count, which is that of the calling thread's affinity.
+            repeatTask(scheduler, pinner::pinThreads, SLOW_TASK_INTERVAL);
+        }
         LOGGER.info(
                 "node {} listens on {} with {} shards; start-up took {} ms",
                 config.nodeId(),
@@ -155,7 +162,7 @@ public final class Node implements AutoCloseable {
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
 
-    private HttpGateway startGateway(NodeAddress self, @Nullable NodeTls tls) {
+    private HttpGateway startGateway(NodeAddress self, @Nullable NodeTls tls, NodeSecurity security) {
         InetAddress host = config.listenAddress().getAddress();
         // The certificate is valid only for the advertised host.
         String localServer = tls != null
@@ -163,7 +170,7 @@ public final class Node implements AutoCloseable {
                 : NetUtil.toSocketAddressString(new InetSocketAddress(
                         host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host,
                         config.listenAddress().getPort()));
-        return HttpGateway.start(config.httpAddress(), localServer, self.zone(), tls, this::isServing);
+        return HttpGateway.start(config.httpAddress(), localServer, self.zone(), tls, security, this::isServing);
     }
 
     private void buildShard(
@@ -188,22 +195,25 @@ public final class Node implements AutoCloseable {
         shard.buildShard(partitions, shards);
     }
 
-    private void startPeriodicTasks(ResourceMonitor monitor, NetworkContext context, CheckpointStorage storage) {
+    private ScheduledExecutorService startPeriodicTasks(
+            ResourceMonitor monitor, NetworkContext context, CheckpointStorage storage) {
         ScheduledExecutorService scheduler = register(
                 Executors.newScheduledThreadPool(PERIODIC_THREAD_COUNT, NodeThreads.createFactory("periodic")));
-        BiConsumer<Runnable, Duration> repeatTask = (task, interval) -> scheduler.scheduleWithFixedDelay(
-                () -> FatalErrors.runOrHalt(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
-        repeatTask.accept(context.addresses()::resolveAddresses, SLOW_TASK_INTERVAL);
+
+        repeatTask(scheduler, context.addresses()::resolveAddresses, SLOW_TASK_INTERVAL);
         if (context.tls() != null) {
-            repeatTask.accept(context.tls()::reloadFiles, SLOW_TASK_INTERVAL);
+            repeatTask(scheduler, context.tls()::reloadFiles, SLOW_TASK_INTERVAL);
         }
-        repeatTask.accept(monitor::updateShortage, FAST_TASK_INTERVAL);
-        repeatTask.accept(monitor::refillPageReserve, FAST_TASK_INTERVAL);
-        repeatTask.accept(monitor::measureStateDirectory, SLOW_TASK_INTERVAL);
-        repeatTask.accept(storage::adjustCompactionRate, SLOW_TASK_INTERVAL);
-        if (config.pinsThreads()) {
-            repeatTask.accept(new ThreadPinner(config.shardCount())::pinThreads, SLOW_TASK_INTERVAL);
-        }
+        repeatTask(scheduler, monitor::updateShortage, FAST_TASK_INTERVAL);
+        repeatTask(scheduler, monitor::refillPageReserve, FAST_TASK_INTERVAL);
+        repeatTask(scheduler, monitor::measureStateDirectory, SLOW_TASK_INTERVAL);
+        repeatTask(scheduler, storage::adjustCompactionRate, SLOW_TASK_INTERVAL);
+        return scheduler;
+    }
+
+    private static void repeatTask(ScheduledExecutorService scheduler, Runnable task, Duration interval) {
+        scheduler.scheduleWithFixedDelay(
+                () -> FatalErrors.runOrHalt(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** It has its own thread, because the other periodic tasks can block. */

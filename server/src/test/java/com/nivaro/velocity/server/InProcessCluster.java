@@ -44,6 +44,7 @@ public final class InProcessCluster implements AutoCloseable {
     public InProcessCluster(Path directory, String extraSettings) throws IOException {
         this.directory = directory;
         Files.copy(Path.of("../examples/payments.yaml"), directory.resolve("schema.yaml"));
+        Files.writeString(directory.resolve("secret"), UUID.randomUUID().toString());
         for (int nodeId : NODE_IDS) {
             // Node 3 has another shard count, so that frames are also forwarded between shards.
             String settings = """
@@ -51,6 +52,7 @@ public final class InProcessCluster implements AutoCloseable {
                     node_id: %d
                     data_directory: data-%d
                     schema: schema.yaml
+                    secret_file: secret
                     partition_count: 6
                     shard_count: %d
                     http_address: 127.0.0.1:%d

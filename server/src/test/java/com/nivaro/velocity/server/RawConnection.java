@@ -9,10 +9,10 @@ import java.net.InetAddress;
 import java.net.Socket;
 
 /** The binary protocol on a blocking socket, for tests that misbehave in ways that the Java client cannot. */
-final class RawConnection {
+public final class RawConnection {
     private RawConnection() {}
 
-    static ByteWriter createClientHello() {
+    public static ByteWriter createClientHello() {
         ByteWriter writer = new ByteWriter();
         int prefixOffset = FrameType.HELLO.beginFrame(writer);
         new Hello(Hello.Role.CLIENT, 0).write(writer);
@@ -20,7 +20,7 @@ final class RawConnection {
         return writer;
     }
 
-    static Socket openSocket(int port, ByteWriter firstBytes) throws IOException {
+    public static Socket openSocket(int port, ByteWriter firstBytes) throws IOException {
         Socket socket = new Socket(InetAddress.getLoopbackAddress(), port);
         socket.setSoTimeout(60_000);
         socket.setTcpNoDelay(true);
@@ -28,13 +28,13 @@ final class RawConnection {
         return socket;
     }
 
-    static ByteReader readFrame(Socket socket) throws IOException {
+    public static ByteReader readFrame(Socket socket) throws IOException {
         int length = new ByteReader(socket.getInputStream().readNBytes(Integer.BYTES)).readInt();
         return new ByteReader(socket.getInputStream().readNBytes(length));
     }
 
     /** Returns the next response, positioned at its status. */
-    static ByteReader readResponse(Socket socket) throws IOException {
+    public static ByteReader readResponse(Socket socket) throws IOException {
         ByteReader frame = readFrame(socket);
         while (FrameType.read(frame) == FrameType.OWNER_CHANGED) {
             frame = readFrame(socket);

@@ -28,6 +28,7 @@ public record NodeConfig(
         InetSocketAddress listenAddress,
         InetSocketAddress httpAddress,
         @Nullable TlsFiles tlsFiles,
+        SecurityConfig security,
         int shardCount,
         boolean pinsThreads,
         long memoryBudgetBytes,
@@ -47,6 +48,10 @@ public record NodeConfig(
             "http_address",
             "tls",
             "allow_plaintext",
+            "credentials_file",
+            "allow_unauthenticated",
+            "secret_file",
+            "audit_log",
             "shard_count",
             "pin_threads",
             "memory_budget",
@@ -64,11 +69,8 @@ public record NodeConfig(
                 .orElseThrow(() -> root.createError("node_id=%d is not listed in nodes".formatted(nodeId)));
         InetSocketAddress listenAddress = resolveAddress(root, "listen_address", node.host(), node.port());
         InetSocketAddress httpAddress = resolveAddress(root, "http_address", "127.0.0.1", listenAddress.getPort() + 1);
-        boolean allowsPlaintext = root.hasKey("allow_plaintext") && root.getBoolean("allow_plaintext");
-        if (!root.hasKey("tls") && !allowsPlaintext) {
-            requireLoopback(root, "listen_address", listenAddress);
-            requireLoopback(root, "http_address", httpAddress);
-        }
+        SecurityConfig.requireProtection(root, "listen_address", listenAddress);
+        SecurityConfig.requireProtection(root, "http_address", httpAddress);
         Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
         String schemaText = readText(schemaFile);
         return new NodeConfig(
@@ -80,6 +82,7 @@ public record NodeConfig(
                 listenAddress,
                 httpAddress,
                 root.hasKey("tls") ? TlsFiles.parseSection(root, file) : null,
+                SecurityConfig.parseSettings(root, file),
                 root.hasKey("shard_count")
                         ? root.getInt("shard_count", 1, MAX_SHARD_COUNT)
                         : computeDefaultShardCount(layout, nodeId),
@@ -142,13 +145,6 @@ public record NodeConfig(
             throw root.createError("cannot resolve host %s of %s".formatted(address.getHostString(), key));
         }
         return resolved;
-    }
-
-    private static void requireLoopback(ConfigSection root, String key, InetSocketAddress address) {
-        if (!address.getAddress().isLoopbackAddress()) {
-            throw root.createError("%s=%s:%d is not a loopback address; add a tls section, or set allow_plaintext: true"
-                    .formatted(key, address.getHostString(), address.getPort()));
-        }
     }
 
     /** Leaves two fifths of the CPUs to the log, lookups, checkpoints and the collector, and no shard empty. */

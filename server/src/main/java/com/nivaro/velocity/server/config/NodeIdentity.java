@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings that give stored data its meaning, and so cannot change once a node has started.
  *
+ * @param secretFingerprint 0 without a {@code secret_file}
  * @param schemaText kept so that an operator can recover it; only {@code schemaFingerprint} is compared
  */
 public record NodeIdentity(
@@ -21,9 +22,10 @@ public record NodeIdentity(
         int nodeId,
         int partitionCount,
         List<Member> members,
+        long secretFingerprint,
         long schemaFingerprint,
         String schemaText) {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
 
     public static NodeIdentity fromConfig(NodeConfig config) {
         return new NodeIdentity(
@@ -33,6 +35,7 @@ public record NodeIdentity(
                 config.layout().getNodes().stream()
                         .map(node -> new Member(node.id(), node.zone()))
                         .toList(),
+                config.security().getSecretFingerprint(),
                 config.schema().getFingerprint(),
                 config.schemaText());
     }
@@ -67,6 +70,7 @@ public record NodeIdentity(
                 reader.readVarInt(),
                 reader.readList(member -> new Member(member.readVarInt(), member.readString())),
                 reader.readLong(),
+                reader.readLong(),
                 reader.readString());
     }
 
@@ -95,6 +99,9 @@ public record NodeIdentity(
         if (schemaFingerprint != configured.schemaFingerprint) {
             return "was created with another schema, whose text is in its identity file";
         }
+        if (secretFingerprint != configured.secretFingerprint) {
+            return "was created with another secret_file";
+        }
         return null;
     }
 
@@ -105,6 +112,7 @@ public record NodeIdentity(
                 .writeList(
                         members,
                         (member, out) -> out.writeVarLong(member.nodeId()).writeString(member.zone()))
+                .writeLong(secretFingerprint)
                 .writeLong(schemaFingerprint);
     }
 

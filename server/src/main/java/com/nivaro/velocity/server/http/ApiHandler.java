@@ -9,8 +9,10 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
+import java.net.SocketAddress;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -31,18 +33,32 @@ final class ApiHandler {
     record MethodNotAllowed(Problem problem, String allowedMethods) {}
 
     private final VelocityClient client;
+    private final RouteAccess access;
     private final BooleanSupplier isServing;
 
-    ApiHandler(VelocityClient client, BooleanSupplier isServing) {
+    ApiHandler(VelocityClient client, RouteAccess access, BooleanSupplier isServing) {
         this.client = client;
+        this.access = access;
         this.isServing = isServing;
     }
 
+    /** Returns the response for a request whose body need not be read, or null if its credential is valid. */
+    @Nullable
+    Problem findCredentialProblem(HttpRequest request, @Nullable SocketAddress address) {
+        try {
+            access.authenticateCaller(request, address, null);
+            return null;
+        } catch (VelocityException refusal) {
+            return Problem.fromFailure(refusal);
+        }
+    }
+
     /** Returns a future of {@link MethodNotAllowed} or of a value that {@link ResultJson} renders. Never throws. */
-    CompletableFuture<?> handleRequest(HttpRequest request, ByteWriter body) {
+    CompletableFuture<?> handleRequest(HttpRequest request, ByteWriter body, @Nullable SocketAddress address) {
         try {
             RequestTarget target = RequestTarget.parse(request.uri());
             Route route = Route.find(target.segments());
+            Caller caller = access.authorizeRequest(request, address, route, target.segments());
             if (route == null) {
                 throw new VelocityException(ErrorCode.NOT_FOUND, "no route matches the path");
             }
@@ -52,21 +68,23 @@ final class ApiHandler {
                         Problem.createMethodNotAllowed(request.method(), allowedMethods), allowedMethods));
             }
             target.requireKnownParameters(route.getParameterNames());
-            return callRoute(route, target, request.headers(), body);
+            return callRoute(route, target, request.headers(), body, caller);
         } catch (RuntimeException exception) {
             return CompletableFuture.failedFuture(exception);
         }
     }
 
-    private CompletableFuture<?> callRoute(Route route, RequestTarget target, HttpHeaders headers, ByteWriter body) {
+    private CompletableFuture<?> callRoute(
+            Route route, RequestTarget target, HttpHeaders headers, ByteWriter body, Caller caller) {
         List<String> path = target.segments();
         return switch (route) {
             case APPEND ->
                 append(
                         path.get(3),
                         StrictJsonReader.parseBody(body, RequestBodies::readAppend),
-                        getAppendOptions(target, 0));
-            case APPEND_BATCH -> appendBatch(path.get(3), target, body);
+                        getAppendOptions(target, 0),
+                        caller);
+            case APPEND_BATCH -> appendBatch(path.get(3), target, body, caller);
             case READ_KEY -> client.readAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
             case READ_KEYS -> readKeys(path.get(3), target, body);
             case READ_EVENT ->
@@ -90,7 +108,15 @@ final class ApiHandler {
         };
     }
 
-    private CompletableFuture<AppendResult> append(String stream, RequestBodies.Append append, AppendOptions options) {
+    private CompletableFuture<AppendResult> append(
+            String stream, RequestBodies.Append append, AppendOptions options, Caller caller) {
+        if (!append.include().isEmpty() || !options.include().isEmpty()) {
+            try {
+                access.authorizeInclude(caller, stream);
+            } catch (VelocityException refusal) {
+                return CompletableFuture.failedFuture(refusal);
+            }
+        }
         return client.appendAsync(
                 stream,
                 append.event(),
@@ -100,11 +126,11 @@ final class ApiHandler {
                                 .toList()));
     }
 
-    private CompletableFuture<?> appendBatch(String stream, RequestTarget target, ByteWriter body) {
+    private CompletableFuture<?> appendBatch(String stream, RequestTarget target, ByteWriter body, Caller caller) {
         List<CompletableFuture<RequestBodies.Append>> appends = StrictJsonReader.parseBody(
                 body, json -> RequestBodies.readBatch(json, "events", RequestBodies::readAppend));
         AppendOptions options = getAppendOptions(target, appends.size());
-        return callForEach(appends, append -> append(stream, append, options));
+        return callForEach(appends, append -> append(stream, append, options, caller));
     }
 
     private CompletableFuture<?> readKeys(String stream, RequestTarget target, ByteWriter body) {

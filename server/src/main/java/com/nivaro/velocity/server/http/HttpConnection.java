@@ -21,6 +21,8 @@ import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private ByteWriter body = new ByteWriter(0);
     private long countedBytes;
+
+    /** Closes the connection if a large body or response is still in transit; null while there is none. */
+    private @Nullable Future<?> transferTimer;
+
     private boolean executing;
     private boolean responding;
     private boolean receivingBody;
@@ -141,10 +147,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         long contentLength = HttpUtil.getContentLength(head, 0L);
         boolean expectsContinue = HttpUtil.is100ContinueExpected(head);
-        if (contentLength > MAX_BODY_BYTES) {
+        Problem refusal = contentLength > MAX_BODY_BYTES ? describeOversizedBody() : null;
+        if (refusal == null && (contentLength > UNCOUNTED_BYTES || HttpUtil.isTransferEncodingChunked(head))) {
+            // Only authenticated callers may use the budget.
+            refusal = api.findCredentialProblem(head, context.channel().remoteAddress());
+        }
+        if (refusal != null) {
             // A caller that waits for 100 Continue may or may not send the body, so the connection cannot be reused.
             keepAlive &= !expectsContinue;
-            sendResponse(context, head, describeOversizedBody());
+            sendResponse(context, head, refusal);
             return;
         }
         body = new ByteWriter((int) Math.min(contentLength, UNCOUNTED_BYTES));
@@ -168,15 +179,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             content.content().readBytes(body.getArray(), offset, length);
             if (!receivingBody) {
                 executeRequest(context, head);
+            } else {
+                startTransferTimer(context);
             }
         }
     }
 
     private void executeRequest(ChannelHandlerContext context, HttpRequest head) {
+        cancelTransferTimer();
         executing = true;
         responding = true;
         // Rendering happens on this connection's thread, to keep it off the client's single I/O thread.
-        api.handleRequest(head, body)
+        api.handleRequest(head, body, context.channel().remoteAddress())
                 .whenCompleteAsync(
                         (result, failure) ->
                                 sendResponse(context, head, failure == null ? result : Problem.fromFailure(failure)),
@@ -196,6 +210,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             response = HttpResponses.encodeResponse(context.alloc(), head, describeExhaustedBudget(code), keepAlive);
             releaseBufferedBytes();
         }
+        cancelTransferTimer();
+        startTransferTimer(context);
         context.writeAndFlush(response).addListener(written -> {
             responding = false;
             releaseBufferedBytes();
@@ -227,7 +243,22 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         return addedBytes == 0 || budget.addBytes(addedBytes) <= limitBytes || countedBytes == 0;
     }
 
+    private void startTransferTimer(ChannelHandlerContext context) {
+        if (transferTimer == null && countedBytes > 0) {
+            transferTimer = context.executor()
+                    .schedule(() -> context.close(), budget.getTransferTimeout().toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void cancelTransferTimer() {
+        if (transferTimer != null) {
+            transferTimer.cancel(false);
+            transferTimer = null;
+        }
+    }
+
     private void releaseBufferedBytes() {
+        cancelTransferTimer();
         countBufferedBytes(0, Long.MAX_VALUE);
     }
 

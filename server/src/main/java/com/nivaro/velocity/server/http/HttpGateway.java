@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
@@ -17,6 +18,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -29,6 +31,7 @@ public final class HttpGateway implements AutoCloseable {
     private static final int MAX_REQUEST_LINE_BYTES = 32 * 1024;
     private static final int MAX_HEADER_BYTES = 16 * 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 300;
+    private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
     private static final long MAX_BUFFERED_BYTES = 128 * 1024 * 1024;
 
     private final VelocityClient client;
@@ -54,11 +57,19 @@ public final class HttpGateway implements AutoCloseable {
             String localServer,
             String zone,
             @Nullable NodeTls tls,
+            NodeSecurity security,
             BooleanSupplier isServing) {
         // Parsed events take a few times the size of their JSON.
         long bufferLimitBytes = Math.clamp(
                 Runtime.getRuntime().maxMemory() / 16, 2L * HttpConnection.MAX_BODY_BYTES, MAX_BUFFERED_BYTES);
-        return start(address, localServer, zone, tls, isServing, new BufferBudget(bufferLimitBytes));
+        return start(
+                address,
+                localServer,
+                zone,
+                tls,
+                security,
+                isServing,
+                new BufferBudget(bufferLimitBytes, TRANSFER_TIMEOUT));
     }
 
     static HttpGateway start(
@@ -66,12 +77,14 @@ public final class HttpGateway implements AutoCloseable {
             String localServer,
             String zone,
             @Nullable NodeTls tls,
+            NodeSecurity security,
             BooleanSupplier isServing,
             BufferBudget budget) {
         VelocityClient client = VelocityClient.builder()
                 .servers(localServer)
                 .zone(zone)
                 .tls(tls)
+                .credential(security.getNodeCredential())
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
@@ -84,7 +97,8 @@ public final class HttpGateway implements AutoCloseable {
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
-                .childHandler(new ConnectionInitializer(new ApiHandler(client, isServing), budget, tls))
+                .childHandler(new ConnectionInitializer(
+                        new ApiHandler(client, new RouteAccess(security), isServing), budget, tls))
                 .bind(address)
                 .awaitUninterruptibly();
         HttpGateway gateway = new HttpGateway(client, group, bindFuture.channel());
@@ -144,7 +158,8 @@ public final class HttpGateway implements AutoCloseable {
                     .setMaxChunkSize(64 * 1024);
             channel.pipeline()
                     .addLast(
-                            new IdleStateHandler(0, 0, IDLE_TIMEOUT_SECONDS),
+                            // Input does not count as activity, so a caller cannot keep a connection by sending slowly.
+                            new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
                             new HttpRequestDecoder(config),
                             new HttpConnection(api, budget, tls != null));
         }

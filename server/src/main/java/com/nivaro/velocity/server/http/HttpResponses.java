@@ -49,6 +49,7 @@ final class HttpResponses {
                 + (result instanceof ApiHandler.MethodNotAllowed refusal
                         ? "allow: " + refusal.allowedMethods() + "\r\n"
                         : "")
+                + (status.equals(HttpResponseStatus.UNAUTHORIZED) ? "www-authenticate: Bearer\r\n" : "")
                 + (status.equals(HttpResponseStatus.TOO_MANY_REQUESTS) ? "retry-after: 1\r\n" : "");
     }
 

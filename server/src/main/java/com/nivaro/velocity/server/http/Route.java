@@ -52,6 +52,10 @@ enum Route {
         return method.equals(HttpMethod.GET) ? "GET, HEAD" : method.name();
     }
 
+    String getPathPattern() {
+        return String.join("/", pattern);
+    }
+
     List<String> getParameterNames() {
         return parameterNames;
     }

@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
@@ -159,6 +160,7 @@ public final class Acceptor implements AutoCloseable {
 
         @Override
         void onTlsFailure(String description) {
+            context.security().recordRefusedConnection(channel.remoteAddress(), description);
             logRefusal(description);
         }
 
@@ -166,8 +168,13 @@ public final class Acceptor implements AutoCloseable {
             ShardThread shard = shards.get(hello.shardIndex() % shards.size());
             switch (hello.role()) {
                 case CLIENT -> {
+                    Caller caller = context.security()
+                            .authenticateCaller(
+                                    rest.hasRemaining() ? rest.readString() : null,
+                                    channel.remoteAddress(),
+                                    "binary:HELLO");
                     admitClient();
-                    releaseChannel(CLIENT_READS_PER_ITERATION, () -> shard.adoptClient(channel, frames));
+                    releaseChannel(CLIENT_READS_PER_ITERATION, () -> shard.adoptClient(channel, frames, caller));
                 }
                 case PEER -> {
                     int nodeId = authenticateNode(rest);
@@ -225,6 +232,9 @@ public final class Acceptor implements AutoCloseable {
         }
 
         private void refuseConnection(ErrorCode code, String message) {
+            if (code != ErrorCode.UNAUTHENTICATED) {
+                context.security().recordRefusedConnection(channel.remoteAddress(), message);
+            }
             logRefusal(message);
             ByteWriter writer = new ByteWriter();
             Responses.writeError(writer, 0, code, message);

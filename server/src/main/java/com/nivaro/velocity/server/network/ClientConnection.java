@@ -5,10 +5,12 @@ import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.server.security.FrameAuthorizer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.WriteBufferWaterMark;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,8 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     private final Shard shard;
     private final ClientConnections clients;
+    private final FrameAuthorizer authorizer;
+    private final Supplier<ByteWriter> responseBufferSupplier = this::getResponseBuffer;
     private ByteWriter responses = new ByteWriter();
     private boolean dirty;
     private boolean overflowed;
@@ -35,10 +39,12 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private boolean hasRecentInput;
     private long reportedBytes;
 
-    ClientConnection(Channel channel, FrameBuffer frames, Shard shard, ClientConnections clients) {
+    ClientConnection(
+            Channel channel, FrameBuffer frames, Shard shard, ClientConnections clients, FrameAuthorizer authorizer) {
         super(channel, frames, Limits.MAX_REQUEST_FRAME_BYTES);
         this.shard = shard;
         this.clients = clients;
+        this.authorizer = authorizer;
         channel.config().setWriteBufferWaterMark(PAUSE_LIMITS);
     }
 
@@ -75,7 +81,9 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     void receiveFrame(ByteReader frame) {
-        shard.receiveRequest(this, frame);
+        if (authorizer.authorizeRequest(frame, responseBufferSupplier)) {
+            shard.receiveRequest(this, frame);
+        }
     }
 
     void flushResponses() {
@@ -122,6 +130,10 @@ final class ClientConnection extends FrameHandler implements ClientSession {
         long bufferBytes = isClosed() ? 0 : frames.getCapacityBytes() + responses.getArray().length + unsentBytes;
         clients.addBufferBytes(bufferBytes - reportedBytes);
         reportedBytes = bufferBytes;
+    }
+
+    boolean hasOutdatedCredential() {
+        return !authorizer.isCurrent();
     }
 
     boolean isPausedTooLong(long nowNanos) {

@@ -6,6 +6,8 @@ import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.Welcome;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.security.Caller;
+import com.nivaro.velocity.server.security.FrameAuthorizer;
 import io.netty.channel.Channel;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -34,8 +36,10 @@ final class ClientConnections {
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
-    ClientConnection addConnection(Channel channel, FrameBuffer frames, Shard shard) {
-        ClientConnection connection = new ClientConnection(channel, frames, shard, this);
+    ClientConnection addConnection(Channel channel, FrameBuffer frames, Shard shard, Caller caller) {
+        FrameAuthorizer authorizer = new FrameAuthorizer(
+                context.security(), caller, context.config().schema().getDescriptor());
+        ClientConnection connection = new ClientConnection(channel, frames, shard, this, authorizer);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> {
             connections.remove(connection);
@@ -49,7 +53,9 @@ final class ClientConnections {
                         config.shardCount(),
                         config.layout(),
                         config.schema().getDescriptor(),
-                        shard.getOwners())
+                        shard.getOwners(),
+                        context.security()
+                                .deriveHashKeys(caller, config.schema().getDescriptor()))
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
         return connection;
@@ -112,9 +118,13 @@ final class ClientConnections {
         return flushedCount;
     }
 
-    /** Shrinks the buffers of idle clients, and closes slow ones. */
+    /** Shrinks the buffers of idle clients, and closes slow ones and those whose credential has changed. */
     void maintainConnections(long nowNanos) {
         connections.forEach(ClientConnection::shrinkBuffersIfIdle);
+        connections.stream()
+                .filter(ClientConnection::hasOutdatedCredential)
+                .toList()
+                .forEach(ClientConnection::closeConnection);
         connections.stream()
                 .filter(connection -> connection.isPausedTooLong(nowNanos))
                 .toList()

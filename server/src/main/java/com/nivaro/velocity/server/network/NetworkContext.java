@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.tls.NodeTls;
 import org.jspecify.annotations.Nullable;
 
@@ -9,5 +10,6 @@ public record NetworkContext(
         NodeConfig config,
         NodeHello hello,
         PeerAddresses addresses,
+        NodeSecurity security,
         PeerMonitor peerMonitor,
         @Nullable NodeTls tls) {}

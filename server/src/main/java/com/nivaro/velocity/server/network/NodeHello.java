@@ -58,7 +58,7 @@ public final class NodeHello {
         if (!Arrays.equals(frame.readSizedBytes(), fingerprint)) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "nodes %d and %d differ in cluster_id, partition_count, node ids, zones or schema"
+                    "nodes %d and %d differ in cluster_id, partition_count, node ids, zones, schema or secret_file"
                             .formatted(senderId, config.nodeId()));
         }
         if (targetId != config.nodeId()

@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.raft.RaftOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
@@ -195,8 +196,8 @@ public final class ShardThread implements ShardHost {
         }
     }
 
-    void adoptClient(Channel channel, FrameBuffer frames) {
-        adoptChannel(channel, () -> clients.addConnection(channel, frames, getShard()));
+    void adoptClient(Channel channel, FrameBuffer frames, Caller caller) {
+        adoptChannel(channel, () -> clients.addConnection(channel, frames, getShard(), caller));
     }
 
     void adoptPeer(Channel channel, FrameBuffer frames, int nodeId, int peerShardIndex) {

@@ -8,6 +8,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,7 +50,7 @@ final class NodeConfigTest {
 
     @ParameterizedTest
     @CsvSource({"listen_address", "http_address"})
-    void listensBeyondLoopbackOnlyWithTlsOrExplicitPlaintext(String key) throws IOException {
+    void listensBeyondLoopbackOnlyWithTlsAndCredentialsUnlessWaived(String key) throws IOException {
         String settings = SETTINGS + key + ": 0.0.0.0:7500\n";
         assertThatThrownBy(() -> loadConfig(settings, SCHEMA))
                 .hasMessageContaining(key + "=0.0.0.0:7500 is not a loopback address");
@@ -57,9 +58,37 @@ final class NodeConfigTest {
                 .hasMessageContaining("is not a loopback address");
         assertThat(loadConfig(settings + "allow_plaintext: true", SCHEMA).tlsFiles())
                 .isNull();
-        assertThat(loadConfig(settings + "tls: {certificate: a, key: b, ca: c}", SCHEMA)
+        String tls = "tls: {certificate: a, key: b, ca: c}\n";
+        assertThatThrownBy(() -> loadConfig(settings + tls, SCHEMA))
+                .hasMessageContaining("add credentials_file, or set allow_unauthenticated: true");
+        assertThat(loadConfig(settings + tls + "allow_unauthenticated: true", SCHEMA)
+                        .security())
+                .isEqualTo(SecurityConfig.DISABLED);
+        Files.writeString(directory.resolve("secret"), "s".repeat(32));
+        assertThat(loadConfig(settings + tls + "credentials_file: d\nsecret_file: secret", SCHEMA)
                         .tlsFiles())
                 .isEqualTo(new TlsFiles(directory.resolve("a"), directory.resolve("b"), directory.resolve("c")));
+    }
+
+    @Test
+    void refusesUnsafeSecuritySettings() throws IOException {
+        Files.writeString(directory.resolve("secret"), "s".repeat(32));
+        Files.writeString(directory.resolve("short"), "s".repeat(31));
+        Files.writeString(Files.createDirectory(directory.resolve("data")).resolve("secret"), "s".repeat(32));
+        Map.of(
+                        "credentials_file: c",
+                        "credentials_file needs secret_file",
+                        "credentials_file: c\nsecret_file: secret",
+                        "credentials_file needs a tls section",
+                        "secret_file: short",
+                        "at least 32 random characters",
+                        "secret_file: absent",
+                        "NoSuchFileException",
+                        "secret_file: data/secret",
+                        "must be outside data_directory")
+                .forEach(
+                        (settings, expectedMessage) -> assertThatThrownBy(() -> loadConfig(SETTINGS + settings, SCHEMA))
+                                .hasMessageContaining(expectedMessage));
     }
 
     @Test

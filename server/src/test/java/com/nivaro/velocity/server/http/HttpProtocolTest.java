@@ -3,11 +3,15 @@ package com.nivaro.velocity.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.config.SecurityConfig;
+import com.nivaro.velocity.server.security.NodeSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -20,19 +24,22 @@ class HttpProtocolTest {
     private static final long BUDGET_BYTES = 100_000;
 
     private ServerSocket silentNode;
+    private NodeSecurity security;
     private HttpGateway gateway;
     private RawHttpConnection http;
 
     @BeforeEach
     void startGateway() throws IOException {
         silentNode = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+        security = new NodeSecurity(SecurityConfig.DISABLED, 1);
         gateway = HttpGateway.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 "127.0.0.1:" + silentNode.getLocalPort(),
                 "a",
                 null,
+                security,
                 () -> true,
-                new BufferBudget(BUDGET_BYTES));
+                new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60)));
         http = new RawHttpConnection(gateway.getAddress().getPort());
     }
 
@@ -41,6 +48,7 @@ class HttpProtocolTest {
         http.close();
         gateway.close();
         silentNode.close();
+        security.close();
     }
 
     @Test
@@ -138,6 +146,25 @@ class HttpProtocolTest {
     }
 
     @Test
+    void closesSlowSenderOfLargeBodyAndReleasesItsBudget() throws IOException {
+        BufferBudget budget = new BufferBudget(BUDGET_BYTES, Duration.ofMillis(50));
+        try (HttpGateway strictGateway = HttpGateway.start(
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        "127.0.0.1:" + silentNode.getLocalPort(),
+                        "a",
+                        null,
+                        security,
+                        () -> true,
+                        budget);
+                RawHttpConnection slow =
+                        new RawHttpConnection(strictGateway.getAddress().getPort())) {
+            slow.send("POST " + EVENTS + " HTTP/1.1\r\nContent-Length: 90000\r\n\r\n" + " ".repeat(17_000));
+            assertThat(slow.isClosedByServer()).isTrue();
+            InProcessCluster.waitUntil("the budget is released", () -> budget.addBytes(0) == 0);
+        }
+    }
+
+    @Test
     void replacesResponseThatExceedsTheBudget() throws IOException {
         http.post(EVENTS + "/batch", "{'events':[" + "0,".repeat(9_999) + "0]}")
                 .requireProblem(504, "outcome_unknown", "100000");
@@ -161,7 +188,12 @@ class HttpProtocolTest {
     @Test
     void namesTheAddressThatIsInUse() {
         assertThatThrownBy(() -> HttpGateway.start(
-                        gateway.getAddress(), "127.0.0.1:" + silentNode.getLocalPort(), "a", null, () -> true))
+                        gateway.getAddress(),
+                        "127.0.0.1:" + silentNode.getLocalPort(),
+                        "a",
+                        null,
+                        security,
+                        () -> true))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("http_address");
     }

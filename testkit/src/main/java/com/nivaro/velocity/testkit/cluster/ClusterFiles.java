@@ -41,6 +41,10 @@ record ClusterFiles(Path directory) {
         return new LocalAuthority(directory.resolve("tls"));
     }
 
+    LocalSecrets getSecrets() {
+        return new LocalSecrets(directory);
+    }
+
     void checkExists() {
         if (!hasState()) {
             throw new IllegalArgumentException(
@@ -94,13 +98,24 @@ record ClusterFiles(Path directory) {
                         .getTotalMemorySize();
                 config.put("memory_budget", ((totalBytes / 2 / state.nodes().size()) >> 20) + "MiB");
             }
+            Path base = Objects.requireNonNull(node.getConfigFile().getParent());
+            config.put(
+                    "secret_file", base.relativize(getSecrets().getSecretFile()).toString());
+            config.remove("credentials_file");
+            if (state.plan().usesAuthentication()) {
+                getSecrets().createCredentialsIfAbsent();
+                config.put(
+                                "credentials_file",
+                                base.relativize(getSecrets().getCredentialsFile())
+                                        .toString())
+                        .put("audit_log", "audit.jsonl");
+            }
             config.remove("tls");
             if (state.plan().usesTls()) {
                 // A restarted zone lab has other addresses, so certificates are named after their host.
                 String host = URI.create(node.httpUrl()).getHost();
                 LocalAuthority authority = getAuthority();
                 authority.issueCertificate(host, host);
-                Path base = Objects.requireNonNull(node.getConfigFile().getParent());
                 config.putObject("tls")
                         .put(
                                 "certificate",

@@ -30,7 +30,8 @@ public record ClusterPlan(
         int shardCount,
         int partitionCount,
         @Nullable Long zoneRoundTripMicros,
-        boolean usesTls) {
+        boolean usesTls,
+        boolean usesAuthentication) {
     private static final int MAX_NODE_COUNT = 300;
     private static final int MAX_SHARD_COUNT = 64;
 
@@ -39,6 +40,9 @@ public record ClusterPlan(
         if (nodeCount % ClusterLayout.ZONE_COUNT != 0) {
             throw new IllegalArgumentException(
                     "nodes=%d must be a multiple of 3, the number of zones".formatted(nodeCount));
+        }
+        if (usesAuthentication && !usesTls) {
+            throw new IllegalArgumentException("--auth needs --tls, without which any process can act as a node");
         }
         checkRange("base-port", basePort, 1, 65536 - 2 * nodeCount);
         checkRange("cpus-per-node", cpusPerNode, 0, Short.MAX_VALUE);
@@ -65,7 +69,8 @@ public record ClusterPlan(
                         settings.partitionCount(),
                         Math.clamp((long) shardCount * nodeCount, 6, Limits.MAX_PARTITION_COUNT)),
                 convertToMicros(settings.zoneRoundTrip()),
-                requireNonNullElse(settings.usesTls(), false));
+                requireNonNullElse(settings.usesTls(), false),
+                requireNonNullElse(settings.usesAuthentication(), false));
     }
 
     /** Returns this plan with the values that {@code settings} specifies. The data's placement cannot change. */
@@ -80,7 +85,8 @@ public record ClusterPlan(
                 requireNonNullElse(settings.shardCount(), shardCount),
                 partitionCount,
                 settings.zoneRoundTrip() == null ? zoneRoundTripMicros : convertToMicros(settings.zoneRoundTrip()),
-                requireNonNullElse(settings.usesTls(), usesTls));
+                requireNonNullElse(settings.usesTls(), usesTls),
+                requireNonNullElse(settings.usesAuthentication(), usesAuthentication));
     }
 
     /** Returns whether each node has enough CPUs of its own for {@code pin_threads}. */

@@ -13,22 +13,48 @@ public record ClusterSettings(
         @Nullable Integer shardCount,
         @Nullable Integer partitionCount,
         @Nullable Duration zoneRoundTrip,
-        @Nullable Boolean usesTls) {
-    public static final ClusterSettings DEFAULTS = new ClusterSettings(null, null, null, null, null, null, null, null);
+        @Nullable Boolean usesTls,
+        @Nullable Boolean usesAuthentication) {
+    public static final ClusterSettings DEFAULTS =
+            new ClusterSettings(null, null, null, null, null, null, null, null, null);
 
     /** Returns these settings with the zone lab at {@code roundTrip}, or without asking for a lab if it is null. */
     public ClusterSettings withZoneRoundTrip(@Nullable Duration roundTrip) {
         return new ClusterSettings(
-                nodeCount, basePort, schemaFile, cpusPerNode, shardCount, partitionCount, roundTrip, usesTls);
+                nodeCount,
+                basePort,
+                schemaFile,
+                cpusPerNode,
+                shardCount,
+                partitionCount,
+                roundTrip,
+                usesTls,
+                usesAuthentication);
     }
 
     public ClusterSettings withCpusPerNode(int count) {
         return new ClusterSettings(
-                nodeCount, basePort, schemaFile, count, shardCount, partitionCount, zoneRoundTrip, usesTls);
+                nodeCount,
+                basePort,
+                schemaFile,
+                count,
+                shardCount,
+                partitionCount,
+                zoneRoundTrip,
+                usesTls,
+                usesAuthentication);
     }
 
     public ClusterSettings withShardCount(int count) {
         return new ClusterSettings(
-                nodeCount, basePort, schemaFile, cpusPerNode, count, partitionCount, zoneRoundTrip, usesTls);
+                nodeCount,
+                basePort,
+                schemaFile,
+                cpusPerNode,
+                count,
+                partitionCount,
+                zoneRoundTrip,
+                usesTls,
+                usesAuthentication);
     }
 }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.client.ClientTls;
+import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.testkit.lab.LabOptions;
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
@@ -206,6 +207,13 @@ public final class LocalCluster {
         return authority == null ? null : ClientTls.fromCaFile(authority.getCaFile());
     }
 
+    /** Returns the admin credential for {@code VelocityClientBuilder.credential}, or null if the cluster needs none. */
+    public @Nullable Credential createCredential() {
+        return getState().plan().usesAuthentication()
+                ? Credential.fromFile(files.getSecrets().getAdminCredentialFile())
+                : null;
+    }
+
     public List<String> getZones() {
         return LabTopology.ZONES;
     }
@@ -222,7 +230,7 @@ public final class LocalCluster {
     public LoadOptions createLoadOptions(PrintStream progress) {
         Map<String, ThreadFactory> threadFactoryByZone = new TreeMap<>();
         getZones().forEach(zone -> threadFactoryByZone.put(zone, getThreadFactory(zone)));
-        return new LoadOptions(getServers(), createClientTls(), threadFactoryByZone, progress);
+        return new LoadOptions(getServers(), createClientTls(), createCredential(), threadFactoryByZone, progress);
     }
 
     public ZoneLab getLab() {
@@ -244,7 +252,9 @@ public final class LocalCluster {
                 ? ClusterPlan.createPlan(settings)
                 : previous.plan().applySettings(settings);
         files.installSchema(settings.schemaFile(), installation.getDefaultSchema());
-        if (previous != null) {
+        if (previous == null) {
+            files.getSecrets().createSecretIfAbsent();
+        } else {
             boolean hasRunningNode =
                     previous.nodes().stream().anyMatch(node -> node.getProcess().isRunning());
             boolean hasNetwork =

@@ -36,6 +36,7 @@ final class ClusterProbe implements AutoCloseable {
         client = VelocityClient.builder()
                 .servers(supervisor.getCluster().getServers())
                 .tls(supervisor.getCluster().createClientTls())
+                .credential(supervisor.getCluster().createCredential())
                 .timeout(REQUEST_TIMEOUT)
                 .connect();
         lastStatus = client.getStatus();

@@ -42,6 +42,7 @@ final class ClientPool implements AutoCloseable {
         try (VelocityClient discoveryClient = VelocityClient.builder()
                 .servers(options.servers())
                 .tls(options.tls())
+                .credential(options.credential())
                 .threadFactory(factories.values().stream().findAny().orElse(DEFAULT_THREAD_FACTORY))
                 .connect()) {
             requirePaymentsSchema(discoveryClient);
@@ -78,6 +79,7 @@ final class ClientPool implements AutoCloseable {
             clients.add(VelocityClient.builder()
                     .servers(options.servers())
                     .tls(options.tls())
+                    .credential(options.credential())
                     .zone(zones.get(index % zones.size()))
                     .threadFactory(getThreadFactory(index % zones.size()))
                     .timeout(workload.timeout())

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.client.ClientTls;
+import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import java.io.PrintStream;
 import java.util.Map;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param servers {@code host:port,...}
  * @param tls null for plaintext
+ * @param credential null if the cluster needs none
  * @param threadFactoryByZone creates the threads of each client zone; if empty, every zone of the cluster gets clients
  *     on ordinary threads
  * @param progress receives one line per second
@@ -20,18 +22,20 @@ import org.jspecify.annotations.Nullable;
 public record LoadOptions(
         String servers,
         @Nullable ClientTls tls,
+        @Nullable Credential credential,
         Map<String, ThreadFactory> threadFactoryByZone,
         PrintStream progress,
         CpuSet senderCpus) {
     public LoadOptions(
             String servers,
             @Nullable ClientTls tls,
+            @Nullable Credential credential,
             Map<String, ThreadFactory> threadFactoryByZone,
             PrintStream progress) {
-        this(servers, tls, threadFactoryByZone, progress, CpuSet.UNPINNED);
+        this(servers, tls, credential, threadFactoryByZone, progress, CpuSet.UNPINNED);
     }
 
     public LoadOptions withSenderCpus(CpuSet cpus) {
-        return new LoadOptions(servers, tls, threadFactoryByZone, progress, cpus);
+        return new LoadOptions(servers, tls, credential, threadFactoryByZone, progress, cpus);
     }
 }

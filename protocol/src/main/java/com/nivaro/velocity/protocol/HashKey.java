@@ -1,0 +1,17 @@
+package com.nivaro.velocity.protocol;
+
+/** The 128-bit key with which clients hash the sensitive values of one stream. */
+public record HashKey(String stream, long low, long high) {
+    public static HashKey read(ByteReader reader) {
+        return new HashKey(reader.readString(), reader.readLong(), reader.readLong());
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeString(stream).writeLong(low).writeLong(high);
+    }
+
+    @Override
+    public String toString() {
+        return "HashKey[stream=%s]".formatted(stream);
+    }
+}

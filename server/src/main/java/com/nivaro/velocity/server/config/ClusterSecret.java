@@ -1,0 +1,52 @@
+package com.nivaro.velocity.server.config;
+
+import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.protocol.HashKey;
+import com.nivaro.velocity.protocol.LittleEndian;
+import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+
+/** The content of {@code secret_file}. It never leaves the node: only values derived from it by HMAC-SHA-256 do. */
+public final class ClusterSecret {
+    static final int MIN_LENGTH = 32;
+
+    private static final String ALGORITHM = "HmacSHA256";
+
+    private final SecretKeySpec key;
+
+    ClusterSecret(String text) {
+        key = new SecretKeySpec(text.getBytes(StandardCharsets.UTF_8), ALGORITHM);
+    }
+
+    /** Returns a value that tells secrets apart and reveals nothing about them. */
+    public long deriveFingerprint() {
+        return LittleEndian.getLong(deriveBytes("fingerprint"), 0);
+    }
+
+    /** Returns the credential that every node accepts from the clients inside the nodes. */
+    public Credential deriveNodeCredential() {
+        return Credential.fromBytes(deriveBytes("node credential"));
+    }
+
+    public HashKey deriveHashKey(String streamName) {
+        byte[] bytes = deriveBytes("hash key of stream " + streamName);
+        return new HashKey(streamName, LittleEndian.getLong(bytes, 0), LittleEndian.getLong(bytes, Long.BYTES));
+    }
+
+    @Override
+    public String toString() {
+        return "ClusterSecret[redacted]";
+    }
+
+    private byte[] deriveBytes(String purpose) {
+        try {
+            Mac mac = Mac.getInstance(ALGORITHM);
+            mac.init(key);
+            return mac.doFinal(purpose.getBytes(StandardCharsets.UTF_8));
+        } catch (GeneralSecurityException exception) {
+            throw new IllegalStateException("every JDK provides " + ALGORITHM, exception);
+        }
+    }
+}

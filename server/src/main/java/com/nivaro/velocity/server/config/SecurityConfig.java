@@ -1,0 +1,91 @@
+package com.nivaro.velocity.server.config;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The settings of {@code docs/security.md}, apart from TLS.
+ *
+ * @param credentialsFile null if callers are not authenticated
+ * @param secret present if {@code credentialsFile} is
+ * @param auditFile null if nothing is audited
+ */
+public record SecurityConfig(
+        @Nullable Path credentialsFile,
+        @Nullable ClusterSecret secret,
+        @Nullable Path auditFile) {
+    public static final SecurityConfig DISABLED = new SecurityConfig(null, null, null);
+
+    static SecurityConfig parseSettings(ConfigSection root, Path configFile) {
+        Path dataDirectory = resolvePath(root, "data_directory", configFile);
+        ClusterSecret secret = root.hasKey("secret_file")
+                ? readSecret(root, resolvePath(root, "secret_file", configFile), dataDirectory)
+                : null;
+        Path auditFile = root.hasKey("audit_log") ? resolvePath(root, "audit_log", configFile) : null;
+        if (!root.hasKey("credentials_file")) {
+            return new SecurityConfig(null, secret, auditFile);
+        }
+        if (secret == null) {
+            throw root.createError("credentials_file needs secret_file, with which the nodes' HTTP APIs authenticate");
+        }
+        if (!root.hasKey("tls") && !isEnabled(root, "allow_plaintext")) {
+            throw root.createError("credentials_file needs a tls section, without which any process can act as a node;"
+                    + " add one, or set allow_plaintext: true");
+        }
+        return new SecurityConfig(
+                resolvePath(root, "credentials_file", configFile),
+                secret,
+                auditFile == null ? dataDirectory.resolve("audit.jsonl") : auditFile);
+    }
+
+    /** Throws unless {@code address} is loopback, or is protected by TLS and credentials, or that is waived. */
+    static void requireProtection(ConfigSection root, String key, InetSocketAddress address) {
+        if (address.getAddress().isLoopbackAddress()) {
+            return;
+        }
+        String problem =
+                "%s=%s:%d is not a loopback address".formatted(key, address.getHostString(), address.getPort());
+        if (!root.hasKey("tls")) {
+            if (!isEnabled(root, "allow_plaintext")) {
+                throw root.createError(problem + "; add a tls section, or set allow_plaintext: true");
+            }
+        } else if (!root.hasKey("credentials_file") && !isEnabled(root, "allow_unauthenticated")) {
+            throw root.createError(problem + "; add credentials_file, or set allow_unauthenticated: true");
+        }
+    }
+
+    /** Returns 0 if there is no secret. */
+    public long getSecretFingerprint() {
+        return secret == null ? 0 : secret.deriveFingerprint();
+    }
+
+    private static boolean isEnabled(ConfigSection root, String key) {
+        return root.hasKey(key) && root.getBoolean(key);
+    }
+
+    private static Path resolvePath(ConfigSection root, String key, Path configFile) {
+        return configFile.toAbsolutePath().resolveSibling(root.getString(key));
+    }
+
+    private static ClusterSecret readSecret(ConfigSection root, Path file, Path dataDirectory) {
+        try {
+            if (Files.exists(dataDirectory) && file.toRealPath().startsWith(dataDirectory.toRealPath())) {
+                throw root.createError(
+                        "secret_file=%s must be outside data_directory, whose content it protects".formatted(file));
+            }
+            String text = Files.readString(file).strip();
+            if (text.length() < ClusterSecret.MIN_LENGTH) {
+                throw root.createError(
+                        "secret_file=%s must hold at least %d random characters; use `openssl rand -hex 32`"
+                                .formatted(file, ClusterSecret.MIN_LENGTH));
+            }
+            return new ClusterSecret(text);
+        } catch (IOException exception) {
+            throw root.createError("cannot read secret_file=%s as text (%s)"
+                    .formatted(file, exception.getClass().getSimpleName()));
+        }
+    }
+}

@@ -1,0 +1,78 @@
+package com.nivaro.velocity.server.http;
+
+import com.nivaro.velocity.server.security.Access;
+import com.nivaro.velocity.server.security.Caller;
+import com.nivaro.velocity.server.security.NodeSecurity;
+import com.nivaro.velocity.server.security.Principal;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import java.net.SocketAddress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Declares what each route requires, and checks it. The embedded client has every role, so no request may reach it
+ * unchecked. Thread-safe.
+ */
+final class RouteAccess {
+    private static final String BEARER_PREFIX = "Bearer ";
+    private static final int STREAM_SEGMENT_INDEX = 3;
+
+    private final NodeSecurity security;
+
+    RouteAccess(NodeSecurity security) {
+        this.security = security;
+    }
+
+    static Access getAccess(Route route) {
+        return switch (route) {
+            // Load balancers and orchestrators probe without credentials, and learn one bit.
+            case HEALTH, READINESS -> Access.PUBLIC;
+            case APPEND, APPEND_BATCH -> Access.APPEND_TO_STREAM;
+            case READ_KEY, READ_KEYS, READ_EVENT, READ_OUTCOMES -> Access.READ_STREAM;
+            case DECIDE -> Access.DECIDE_ON_STREAM;
+            case FIND_OUTCOME -> Access.READ_STREAM_OUTCOME;
+            case STATUS -> Access.READ_ANY_STREAM;
+            default -> Access.ADMINISTER_CLUSTER;
+        };
+    }
+
+    /** Throws {@code UNAUTHENTICATED} unless {@code request} has a valid credential or the node needs none. */
+    Caller authenticateCaller(HttpRequest request, @Nullable SocketAddress address, @Nullable Route route) {
+        String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
+        boolean isBearer = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
+        return security.authenticateCaller(
+                header != null && isBearer
+                        ? header.substring(BEARER_PREFIX.length()).strip()
+                        : null,
+                address,
+                describeOperation(route));
+    }
+
+    /** Returns the caller, or throws. An unknown route, which is null, needs a credential. */
+    Caller authorizeRequest(
+            HttpRequest request, @Nullable SocketAddress address, @Nullable Route route, List<String> segments) {
+        Access access = route == null ? Access.AUTHENTICATED : getAccess(route);
+        if (access == Access.PUBLIC) {
+            return Caller.WITHOUT_ROLES;
+        }
+        Caller caller = authenticateCaller(request, address, route);
+        String stream = access.isPerStream() ? segments.get(STREAM_SEGMENT_INDEX) : Principal.ALL_STREAMS;
+        security.requireAccess(caller, access, stream, describeOperation(route));
+        if (access == Access.ADMINISTER_CLUSTER) {
+            // The path is left out, because a route could have a key in it.
+            security.recordAdminAction(
+                    caller, describeOperation(route), request.method().name());
+        }
+        return caller;
+    }
+
+    /** {@code include} makes the embedded client read secondary keys on behalf of an append. */
+    void authorizeInclude(Caller caller, String stream) {
+        security.requireAccess(caller, Access.READ_STREAM, stream, describeOperation(Route.APPEND));
+    }
+
+    private static String describeOperation(@Nullable Route route) {
+        return route == null ? "http" : "http:" + route;
+    }
+}

@@ -1,0 +1,43 @@
+package com.nivaro.velocity.server.security;
+
+/** What a request requires of its caller. */
+public enum Access {
+    /** Needs no credential. */
+    PUBLIC(0, "nothing"),
+    /** Needs a credential, whatever its roles. */
+    AUTHENTICATED(0, "a credential"),
+    APPEND_TO_STREAM(Role.APPEND.getBit(), "role append"),
+    READ_STREAM(Role.READ.getBit(), "role read"),
+    DECIDE_ON_STREAM(Role.DECIDE.getBit(), "role decide"),
+    /** Whoever may execute a decision may also look its outcome up. */
+    READ_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide"),
+    READ_ANY_STREAM(Role.READ.getBit(), "role read on any stream"),
+    READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
+    /** The default of every frame type and route. */
+    ADMINISTER_CLUSTER(Role.ADMIN.getBit(), "role admin on *");
+
+    private final int roleMask;
+    private final String description;
+
+    Access(int roleMask, String description) {
+        this.roleMask = roleMask;
+        this.description = description;
+    }
+
+    /** Returns whether the role is needed on the one stream that the request names. */
+    public boolean isPerStream() {
+        return this == APPEND_TO_STREAM
+                || this == READ_STREAM
+                || this == DECIDE_ON_STREAM
+                || this == READ_STREAM_OUTCOME;
+    }
+
+    /** Returns whether one of the roles in {@code grantedMask} is sufficient. */
+    boolean isGrantedBy(int grantedMask) {
+        return roleMask == 0 || (grantedMask & (roleMask | Role.ADMIN.getBit())) != 0;
+    }
+
+    String getDescription() {
+        return description;
+    }
+}

@@ -1,0 +1,137 @@
+package com.nivaro.velocity.server.security;
+
+import static java.nio.file.StandardCopyOption.REPLACE_EXISTING;
+import static java.nio.file.StandardOpenOption.APPEND;
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.DSYNC;
+
+import io.netty.util.NetUtil;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import tools.jackson.core.json.JsonWriteFeature;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * Writes JSON Lines to a rotated file. Recording never blocks on the disk. Refusals have a queue of their own, whose
+ * capacity per {@link #flushRecords} bounds their rate, so they cannot displace an action. Thread-safe.
+ */
+final class AuditLog {
+    static final long DEFAULT_MAX_FILE_BYTES = 64 << 20;
+    static final int ROTATED_FILE_COUNT = 9;
+    static final int MAX_REFUSALS_PER_FLUSH = 10;
+    static final int MAX_DETAIL_LENGTH = 256;
+
+    private static final int MAX_ACTIONS_PER_FLUSH = 16_384;
+    private static final Logger LOGGER = LoggerFactory.getLogger(AuditLog.class);
+
+    private final @Nullable Path file;
+    private final int nodeId;
+    private final long maxFileBytes;
+    private final BlockingQueue<AuditRecord> actions = new ArrayBlockingQueue<>(MAX_ACTIONS_PER_FLUSH);
+    private final BlockingQueue<AuditRecord> refusals = new ArrayBlockingQueue<>(MAX_REFUSALS_PER_FLUSH);
+    private final AtomicLong droppedActionCount = new AtomicLong();
+    private final AtomicLong droppedRefusalCount = new AtomicLong();
+    private long unwrittenCount;
+
+    /** Discards every record if {@code file} is null. Throws if the file cannot be written. */
+    AuditLog(@Nullable Path file, int nodeId, long maxFileBytes) throws IOException {
+        this.file = file;
+        this.nodeId = nodeId;
+        this.maxFileBytes = maxFileBytes;
+        if (file != null) {
+            Files.createDirectories(file.toAbsolutePath().getParent());
+            appendText(file, "");
+        }
+    }
+
+    void recordAction(AuditRecord record) {
+        if (file != null && !actions.offer(record)) {
+            droppedActionCount.incrementAndGet();
+        }
+    }
+
+    void recordRefusal(AuditRecord record) {
+        if (file != null && !refusals.offer(record)) {
+            droppedRefusalCount.incrementAndGet();
+        }
+    }
+
+    /** Writes and syncs the queued records, and the number of those that were dropped. */
+    synchronized void flushRecords() {
+        List<AuditRecord> records = new ArrayList<>();
+        actions.drainTo(records);
+        refusals.drainTo(records);
+        long recordCount = records.size();
+        recordCount += addCount(records, "actions_dropped", droppedActionCount.getAndSet(0));
+        recordCount += addCount(records, "refusals_dropped", droppedRefusalCount.getAndSet(0));
+        addCount(records, "records_lost", unwrittenCount);
+        if (file == null || records.isEmpty()) {
+            return;
+        }
+        records.sort(Comparator.comparing(AuditRecord::time));
+        StringBuilder text = new StringBuilder();
+        records.forEach(record -> text.append(formatRecord(record)).append('\n'));
+        try {
+            appendText(file, text);
+            unwrittenCount = 0;
+        } catch (IOException failure) {
+            if (unwrittenCount == 0) {
+                LOGGER.error("cannot write audit_log={}: {}", file, failure.toString());
+            }
+            unwrittenCount += recordCount;
+        }
+    }
+
+    private static long addCount(List<AuditRecord> records, String event, long count) {
+        if (count > 0) {
+            records.add(AuditRecord.forNode(event, "count=" + count));
+        }
+        return count;
+    }
+
+    private String formatRecord(AuditRecord record) {
+        Map<String, @Nullable Object> members = new LinkedHashMap<>();
+        members.put("time", record.time().toString());
+        members.put("node", nodeId);
+        members.put("event", record.event());
+        members.put("credential", record.credential());
+        members.put(
+                "address",
+                record.address() instanceof InetSocketAddress address ? NetUtil.toSocketAddressString(address) : null);
+        members.put("operation", record.operation());
+        String detail = record.detail();
+        members.put("detail", detail.substring(0, Math.min(detail.length(), MAX_DETAIL_LENGTH)));
+        members.values().removeIf(Objects::isNull);
+        return JsonMapper.shared()
+                .writer()
+                .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+                .writeValueAsString(members);
+    }
+
+    /** Opens the file each time, so that an external tool may move it. */
+    private void appendText(Path currentFile, CharSequence text) throws IOException {
+        if (currentFile.toFile().length() >= maxFileBytes) {
+            for (int index = ROTATED_FILE_COUNT; index > 0; index--) {
+                Path source = index == 1 ? currentFile : Path.of(currentFile + "." + (index - 1));
+                if (Files.exists(source)) {
+                    Files.move(source, Path.of(currentFile + "." + index), REPLACE_EXISTING);
+                }
+            }
+        }
+        Files.writeString(currentFile, text, CREATE, APPEND, DSYNC);
+    }
+}

@@ -1,0 +1,94 @@
+package com.nivaro.velocity.server.security;
+
+import com.nivaro.velocity.server.config.ConfigException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The latest valid content of a credentials file. One thread reloads it, and any thread looks a hash up. */
+final class CredentialStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CredentialStore.class);
+
+    private final Path file;
+    private final AuditLog audit;
+    private String adoptedText;
+    private String previousText;
+    private String lastFailure = "";
+    private volatile Map<String, Principal> principalsByHash = Map.of();
+
+    /** Throws {@link ConfigException} if the file is unreadable or invalid. */
+    CredentialStore(Path file, AuditLog audit) {
+        this.file = file;
+        this.audit = audit;
+        adoptedText = readFile();
+        previousText = adoptedText;
+        adoptText(adoptedText);
+    }
+
+    @Nullable
+    Principal findPrincipal(String hash) {
+        return principalsByHash.get(hash);
+    }
+
+    /** Adopts a change once two calls in a row have read it, so that a half-written file revokes nothing. */
+    void reloadFile() {
+        try {
+            String text = readFile();
+            boolean isStable = text.equals(previousText);
+            previousText = text;
+            if (isStable && !text.equals(adoptedText)) {
+                adoptText(text);
+            }
+            lastFailure = "";
+        } catch (ConfigException failure) {
+            String message = String.valueOf(failure.getMessage());
+            if (!message.equals(lastFailure)) {
+                LOGGER.warn("keeping the previous credentials: {}", message);
+                audit.recordAction(AuditRecord.forNode("credentials_rejected", message));
+            }
+            lastFailure = message;
+        }
+    }
+
+    private void adoptText(String text) {
+        Map<String, Principal> latest = new HashMap<>();
+        try {
+            for (CredentialEntry entry : CredentialEntry.parseFile(text, file.toString())) {
+                Principal principal = entry.toPrincipal();
+                latest.put(entry.hash(), principal);
+            }
+        } catch (IllegalArgumentException exception) {
+            throw new ConfigException(String.valueOf(exception.getMessage()), exception);
+        }
+        recordMissing("credential_removed", principalsByHash, latest);
+        recordMissing("credential_loaded", latest, principalsByHash);
+        principalsByHash = Map.copyOf(latest);
+        adoptedText = text;
+        LOGGER.info("using {} credentials from {}", latest.size(), file);
+    }
+
+    /** Records {@code event} for each credential of {@code source} that {@code other} lacks or has with other roles. */
+    private void recordMissing(String event, Map<String, Principal> source, Map<String, Principal> other) {
+        source.forEach((hash, principal) -> {
+            if (!principal.equals(other.get(hash))) {
+                audit.recordAction(AuditRecord.forNode(event, principal.name()));
+            }
+        });
+    }
+
+    private String readFile() {
+        try {
+            return Files.readString(file);
+        } catch (IOException exception) {
+            throw new ConfigException(
+                    "cannot read credentials_file=%s (%s)"
+                            .formatted(file, exception.getClass().getSimpleName()),
+                    exception);
+        }
+    }
+}

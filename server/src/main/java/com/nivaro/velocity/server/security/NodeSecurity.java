@@ -1,0 +1,135 @@
+package com.nivaro.velocity.server.security;
+
+import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.HashKey;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.config.ClusterSecret;
+import com.nivaro.velocity.server.config.SecurityConfig;
+import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.server.threads.NodeThreads;
+import java.io.IOException;
+import java.net.SocketAddress;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Authenticates and authorizes the callers of both protocols, and audits the result. Thread-safe; never blocks. */
+public final class NodeSecurity implements AutoCloseable {
+    private static final long TASK_INTERVAL_MILLIS = 250;
+
+    private final AuditLog audit;
+    private final @Nullable ClusterSecret clusterSecret;
+    private final @Nullable CredentialStore credentials;
+    private final @Nullable Credential nodeCredential;
+    private final @Nullable String nodeCredentialHash;
+    private final ScheduledExecutorService scheduler;
+
+    /** Throws {@link IOException} if the audit log is unwritable, and {@code ConfigException} for invalid credentials. */
+    public NodeSecurity(SecurityConfig config, int nodeId) throws IOException {
+        audit = new AuditLog(config.auditFile(), nodeId, AuditLog.DEFAULT_MAX_FILE_BYTES);
+        clusterSecret = config.secret();
+        if (config.credentialsFile() == null) {
+            credentials = null;
+            nodeCredential = null;
+            nodeCredentialHash = null;
+        } else {
+            credentials = new CredentialStore(config.credentialsFile(), audit);
+            nodeCredential = Objects.requireNonNull(clusterSecret).deriveNodeCredential();
+            nodeCredentialHash = Credential.computeHash(nodeCredential.getSecret());
+        }
+        // Two threads, so that a stalled audit disk does not delay a revocation.
+        scheduler = Executors.newScheduledThreadPool(2, NodeThreads.createFactory("security"));
+        if (config.auditFile() != null) {
+            repeatTask(audit::flushRecords);
+        }
+        if (credentials != null) {
+            repeatTask(credentials::reloadFile);
+        }
+    }
+
+    /** Returns the credential of clients inside a node, which has every role; null without authentication. */
+    public @Nullable Credential getNodeCredential() {
+        return nodeCredential;
+    }
+
+    /**
+     * Returns the caller that has presented {@code secret}, or throws {@link ErrorCode#UNAUTHENTICATED}.
+     *
+     * @param secret null if the caller has presented none
+     * @param operation for the audit log
+     */
+    public Caller authenticateCaller(@Nullable String secret, @Nullable SocketAddress address, String operation) {
+        String hash = secret == null || credentials == null ? "" : Credential.computeHash(secret);
+        Principal principal = findPrincipal(hash);
+        if (principal == null) {
+            String message = secret == null ? "a credential is required" : "the credential is unknown or revoked";
+            audit.recordRefusal(new AuditRecord(Instant.now(), "unauthenticated", null, address, operation, message));
+            throw new VelocityException(ErrorCode.UNAUTHENTICATED, message);
+        }
+        return new Caller(principal, hash, address);
+    }
+
+    /** Returns the keys with which {@code caller} hashes the sensitive values of the streams that it has a role on. */
+    public List<HashKey> deriveHashKeys(Caller caller, SchemaDescriptor schema) {
+        return clusterSecret == null
+                ? List.of()
+                : schema.streams().stream()
+                        .map(SchemaDescriptor.Stream::name)
+                        .filter(stream -> caller.principal().getRoleMask(stream) != 0)
+                        .map(clusterSecret::deriveHashKey)
+                        .toList();
+    }
+
+    /** Returns false once the credential of {@code caller} has been removed or its roles have changed. */
+    public boolean isCurrent(Caller caller) {
+        return caller.principal().equals(findPrincipal(caller.credentialHash()));
+    }
+
+    /** Throws {@link ErrorCode#FORBIDDEN} unless {@code caller} has {@code access} to {@code stream}. */
+    public void requireAccess(Caller caller, Access access, String stream, String operation) {
+        if (!caller.principal().isAllowed(access, stream)) {
+            String message = "credential '%s' lacks %s%s"
+                    .formatted(
+                            caller.principal().name(),
+                            access.getDescription(),
+                            access.isPerStream() ? " on stream '" + stream + "'" : "");
+            audit.recordRefusal(caller.createRecord("forbidden", operation, message));
+            throw new VelocityException(ErrorCode.FORBIDDEN, message);
+        }
+    }
+
+    /** Records that an operation of {@link Access#ADMINISTER_CLUSTER} has been allowed. */
+    public void recordAdminAction(Caller caller, String operation, String detail) {
+        audit.recordAction(caller.createRecord("admin_action", operation, detail));
+    }
+
+    /** Records a connection that failed its TLS handshake or its HELLO for another reason than its credential. */
+    public void recordRefusedConnection(@Nullable SocketAddress address, String message) {
+        audit.recordRefusal(new AuditRecord(Instant.now(), "connection_refused", null, address, null, message));
+    }
+
+    @Override
+    public void close() {
+        scheduler.close();
+        audit.flushRecords();
+    }
+
+    /** The time of a lookup can reveal a prefix of the hash, which does not help to find the secret. */
+    private @Nullable Principal findPrincipal(String hash) {
+        if (credentials == null) {
+            return Principal.ANONYMOUS;
+        }
+        return hash.equals(nodeCredentialHash) ? Principal.NODE : credentials.findPrincipal(hash);
+    }
+
+    private void repeatTask(Runnable task) {
+        scheduler.scheduleWithFixedDelay(
+                () -> FatalErrors.runOrHalt(task), 0, TASK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+    }
+}

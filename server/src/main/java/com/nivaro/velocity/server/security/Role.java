@@ -1,0 +1,33 @@
+package com.nivaro.velocity.server.security;
+
+import java.util.Arrays;
+import java.util.Locale;
+
+/** What a credential may do with a stream. {@link #ADMIN} includes the other roles. */
+public enum Role {
+    APPEND(0b0001),
+    READ(0b0010),
+    DECIDE(0b0100),
+    ADMIN(0b1000);
+
+    private final int bit;
+
+    Role(int bit) {
+        this.bit = bit;
+    }
+
+    static Role parse(String name) {
+        return Arrays.stream(values())
+                .filter(role -> role.getExternalName().equals(name))
+                .findFirst()
+                .orElseThrow(() -> new IllegalArgumentException("a role must be append, read, decide or admin"));
+    }
+
+    int getBit() {
+        return bit;
+    }
+
+    String getExternalName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

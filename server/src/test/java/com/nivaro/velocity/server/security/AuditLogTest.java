@@ -1,0 +1,70 @@
+package com.nivaro.velocity.server.security;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.json.JsonMapper;
+
+class AuditLogTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void escapesAndTruncatesTextOfCallers() throws IOException {
+        Path file = directory.resolve("audit.jsonl");
+        AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);
+        String detail = "\"}\n{\"event\":\"forged\"}\r\u001b[2J\u2028\ud800" + "x".repeat(1000);
+        audit.recordRefusal(AuditRecord.forNode("forbidden", detail));
+        audit.flushRecords();
+
+        assertThat(Files.readString(file)).matches("[ -~]+\n");
+        assertThat(JsonMapper.shared().readTree(file).get("detail").asString())
+                .isEqualTo(detail.substring(0, AuditLog.MAX_DETAIL_LENGTH));
+    }
+
+    @Test
+    void countsRefusalsAboveTheRateAndKeepsActions() throws IOException {
+        Path file = directory.resolve("audit.jsonl");
+        AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);
+        for (int index = 0; index < AuditLog.MAX_REFUSALS_PER_FLUSH + 500; index++) {
+            audit.recordRefusal(AuditRecord.forNode("forbidden", ""));
+        }
+        audit.recordAction(AuditRecord.forNode("admin_action", ""));
+        audit.flushRecords();
+
+        List<String> lines = Files.readAllLines(file);
+        assertThat(lines).hasSize(AuditLog.MAX_REFUSALS_PER_FLUSH + 2).anyMatch(line -> line.contains("admin_action"));
+        assertThat(lines.getLast()).contains("refusals_dropped", "count=500");
+    }
+
+    @Test
+    void rotatesAndDeletesTheOldestFile() throws IOException {
+        AuditLog audit = new AuditLog(directory.resolve("audit.jsonl"), 1, 1);
+        for (int index = 0; index < 12; index++) {
+            audit.recordAction(AuditRecord.forNode("admin_action", "index=" + index));
+            audit.flushRecords();
+        }
+        assertThat(directory.toFile().list()).hasSize(AuditLog.ROTATED_FILE_COUNT + 1);
+        assertThat(directory.resolve("audit.jsonl")).content().contains("index=11");
+        assertThat(directory.resolve("audit.jsonl.9")).content().contains("index=2");
+    }
+
+    @Test
+    void reportsRecordsThatCouldNotBeWritten() throws IOException {
+        Path file = directory.resolve("audit.jsonl");
+        AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);
+        Files.delete(file);
+        Files.createDirectory(file);
+        audit.recordAction(AuditRecord.forNode("admin_action", ""));
+        audit.flushRecords();
+        Files.delete(file);
+        audit.flushRecords();
+
+        assertThat(file).content().contains("records_lost", "count=1");
+    }
+}
