@@ -36,6 +36,9 @@ final class AppendCommand extends ClientCommand {
             description = "Also print these keys' aggregates.")
     private List<String> includedKeyNames = new ArrayList<>();
 
+    @Option(names = "--exclude-current", description = "Print the primary key's aggregates from before the event.")
+    private boolean excludeCurrent;
+
     @Override
     Output sendRequests(VelocityClient client) {
         List<Field> fields = client.getSchema().streams().stream()
@@ -51,7 +54,9 @@ final class AppendCommand extends ClientCommand {
                 default -> event.with(name, entry.getValue());
             };
         }
-        return new Output(
-                ResultJson.toJson(client.append(stream, event, AppendOptions.DEFAULTS.withInclude(includedKeyNames))));
+        return new Output(ResultJson.toJson(client.append(
+                stream,
+                event,
+                AppendOptions.DEFAULTS.withInclude(includedKeyNames).withExcludeCurrent(excludeCurrent))));
     }
 }

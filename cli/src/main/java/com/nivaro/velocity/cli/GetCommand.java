@@ -22,7 +22,10 @@ final class GetCommand extends ClientCommand {
     @Parameters(index = "1", paramLabel = "KEY_NAME")
     private String keyName = "";
 
-    @Parameters(index = "2", paramLabel = "KEY_VALUE")
+    @Parameters(
+            index = "2",
+            paramLabel = "KEY_VALUE",
+            description = "For a composite key, its values separated by commas.")
     private String keyValue = "";
 
     @Option(names = "--event-id", paramLabel = "ID", description = "Print this event. KEY_NAME is the primary key.")

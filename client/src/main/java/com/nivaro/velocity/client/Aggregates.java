@@ -7,14 +7,17 @@ import java.math.BigInteger;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregates of one key, by name. Immutable. */
 public final class Aggregates {
     private final List<String> names;
     private final @Nullable Object[] values;
+    private final List<String> cappedNames;
 
-    private Aggregates(List<String> names, @Nullable Object[] values) {
+    private Aggregates(List<String> names, @Nullable Object[] values, List<String> cappedNames) {
+        this.cappedNames = cappedNames;
         this.names = names;
         this.values = values;
     }
@@ -25,10 +28,21 @@ public final class Aggregates {
             throw new MalformedDataException("answer has %d aggregates, expected %d".formatted(count, names.size()));
         }
         @Nullable Object[] values = new Object[count];
+        List<String> cappedNames = List.of();
         for (int index = 0; index < count; index++) {
             values[index] = AggregateValues.read(reader);
+            if (values[index] instanceof AggregateValues.LowerBound bound) {
+                values[index] = bound.value();
+                cappedNames = Stream.concat(cappedNames.stream(), Stream.of(names.get(index)))
+                        .toList();
+            }
         }
-        return new Aggregates(names, values);
+        return new Aggregates(names, values, cappedNames);
+    }
+
+    /** Returns the {@code count_distinct} aggregates that exceed their cap. Their value, cap + 1, is a lower bound. */
+    public List<String> getCappedNames() {
+        return cappedNames;
     }
 
     /** Returns the names in the order of the schema. */
@@ -36,7 +50,10 @@ public final class Aggregates {
         return names;
     }
 
-    /** Returns an integer as a {@link Long}, or as a {@link BigInteger} if it exceeds 64 bits. */
+    /**
+     * Returns a {@link Long}, a {@link BigInteger} for a sum beyond 64 bits, a {@link Double}, a {@link String} or a
+     * {@link Boolean}. It is null for {@code min}, {@code max}, {@code avg}, {@code first} and {@code last} of no events.
+     */
     public @Nullable Object getValue(String name) {
         int index = names.indexOf(name);
         if (index < 0) {
@@ -60,7 +77,19 @@ public final class Aggregates {
         if (value instanceof Long integer) {
             return BigInteger.valueOf(integer);
         }
-        throw new IllegalArgumentException("aggregate '%s' is not an integer".formatted(name));
+        throw new IllegalArgumentException(
+                "aggregate '%s' is %s".formatted(name, value == null ? "null: its window is empty" : "not an integer"));
+    }
+
+    /** Returns an {@code avg} or an integer aggregate, or null if its window is empty. */
+    public @Nullable Double getDouble(String name) {
+        Number value = getValue(name, Number.class);
+        return value == null ? null : value.doubleValue();
+    }
+
+    /** Returns {@code first} or {@code last} of a string field, or null if its window is empty. */
+    public @Nullable String getString(String name) {
+        return getValue(name, String.class);
     }
 
     public Map<String, @Nullable Object> toMap() {
@@ -73,7 +102,9 @@ public final class Aggregates {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Aggregates aggregates && toMap().equals(aggregates.toMap());
+        return other instanceof Aggregates aggregates
+                && toMap().equals(aggregates.toMap())
+                && cappedNames.equals(aggregates.cappedNames);
     }
 
     @Override
@@ -83,6 +114,15 @@ public final class Aggregates {
 
     @Override
     public String toString() {
-        return toMap().toString();
+        return cappedNames.isEmpty() ? toMap().toString() : toMap() + " capped=" + cappedNames;
+    }
+
+    private <T> @Nullable T getValue(String name, Class<T> valueClass) {
+        Object value = getValue(name);
+        if (value != null && !valueClass.isInstance(value)) {
+            throw new IllegalArgumentException(
+                    "aggregate '%s' is not a %s".formatted(name, valueClass.getSimpleName()));
+        }
+        return valueClass.cast(value);
     }
 }

@@ -9,19 +9,29 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeout null for the client's timeout
  * @param include names of secondary keys whose aggregates to return too, reflecting the event
+ * @param excludeCurrent whether to return the primary key's aggregates from just before the event. It has no effect on
+ *     a duplicate, which returns the current ones.
  */
-public record AppendOptions(@Nullable Duration timeout, List<String> include) {
-    public static final AppendOptions DEFAULTS = new AppendOptions(null, List.of());
+public record AppendOptions(@Nullable Duration timeout, List<String> include, boolean excludeCurrent) {
+    public static final AppendOptions DEFAULTS = new AppendOptions(null, List.of(), false);
 
     public AppendOptions {
         include = List.copyOf(include);
     }
 
+    public AppendOptions(@Nullable Duration timeout, List<String> include) {
+        this(timeout, include, false);
+    }
+
     public AppendOptions withTimeout(Duration requestTimeout) {
-        return new AppendOptions(requestTimeout, include);
+        return new AppendOptions(requestTimeout, include, excludeCurrent);
     }
 
     public AppendOptions withInclude(List<String> keyNames) {
-        return new AppendOptions(timeout, keyNames);
+        return new AppendOptions(timeout, keyNames, excludeCurrent);
+    }
+
+    public AppendOptions withExcludeCurrent(boolean value) {
+        return new AppendOptions(timeout, include, value);
     }
 }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Limits;
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** Appends, and reads of aggregates and stored events. */
 final class EventCalls {
     private static final int APPEND_FLAG_TIME = 1;
+    private static final int APPEND_FLAG_EXCLUDE_CURRENT = 2;
     private static final int READ_FLAG_SOURCES = 1;
     private static final int TYPICAL_APPEND_BYTES = 80;
 
     private EventCalls() {}
 
-    static CompletableFuture<AppendResult> append(Call call, String streamName, Event event, List<String> include) {
+    static CompletableFuture<AppendResult> append(Call call, String streamName, Event event, AppendOptions options) {
+        List<String> include = options.include();
         ClusterMetadata cluster = call.cluster();
         StreamCodec stream = cluster.getStream(streamName);
         for (int index = 0; index < include.size(); index++) {
@@ -31,7 +34,9 @@ final class EventCalls {
         }
         @Nullable FieldValue[] values = stream.getFields().resolveValues(event.getFields());
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
-        body.writeVarLong(stream.getId()).writeByte(event.hasTime() ? APPEND_FLAG_TIME : 0);
+        body.writeVarLong(stream.getId())
+                .writeByte((event.hasTime() ? APPEND_FLAG_TIME : 0)
+                        | (options.excludeCurrent() ? APPEND_FLAG_EXCLUDE_CURRENT : 0));
         FieldCodec.writeKey(body, "id", event.getId());
         int keyPartition = cluster.writePartitionKey(
                 body, stream.getKeyLabel(0), stream.getFields().getPrimaryKey(values));
@@ -64,7 +69,13 @@ final class EventCalls {
         int keyIndex = stream.getKeyIndex(keyName);
         ByteWriter query = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(keyIndex);
         query.writeByte(options.listSources() ? READ_FLAG_SOURCES : 0);
-        int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(keyIndex), keyValue);
+        int keyOffset = query.getSize();
+        stream.writeKeyValue(query, keyIndex, keyValue);
+        int keyPartition = ClusterLayout.findPartition(
+                query.getArray(),
+                keyOffset,
+                query.getSize() - keyOffset,
+                call.cluster().getLayout().getPartitionCount());
         return call.submitRead(
                 FrameType.READ_AGGREGATES, keyPartition, keyIndex > 0, query, options, (answer, partition, nodeId) -> {
                     ReadHeader header = ReadHeader.read(answer, partition);
@@ -132,10 +143,9 @@ final class EventCalls {
                 .withMinPosition(result.getToken());
         Map<String, CompletableFuture<ReadResult>> reads = new LinkedHashMap<>();
         for (String keyName : keyNames) {
-            FieldValue keyValue =
-                    FieldValue.find(event.getFields(), stream.getKeyFieldName(stream.getKeyIndex(keyName)));
+            String keyValue = stream.findKeyValue(stream.getKeyIndex(keyName), event);
             if (keyValue != null && !reads.containsKey(keyName)) {
-                reads.put(keyName, readAggregates(call, stream, keyName, keyValue.text(), options));
+                reads.put(keyName, readAggregates(call, stream, keyName, keyValue, options));
             }
         }
         return Futures.whenAllDone(reads.values(), () -> {

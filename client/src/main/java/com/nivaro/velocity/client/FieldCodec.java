@@ -42,7 +42,7 @@ final class FieldCodec {
             idsByName.put(fields.get(id).name(), id);
         }
         for (SchemaDescriptor.Key key : keys) {
-            isKey[key.fieldId()] = true;
+            key.fieldIds().forEach(fieldId -> isKey[fieldId] = true);
         }
     }
 

@@ -1,11 +1,14 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.CompositeKeys;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the names of one stream to their ids on the wire. Immutable. */
 final class StreamCodec {
@@ -57,6 +60,37 @@ final class StreamCodec {
         return fields.getLabel(descriptor.keys().get(keyIndex).fieldId());
     }
 
+    /** Writes the value of a key, which for a composite key is in the form of {@link CompositeKeys}. */
+    void writeKeyValue(ByteWriter writer, int keyIndex, String value) {
+        SchemaDescriptor.Key key = descriptor.keys().get(keyIndex);
+        List<Integer> fieldIds = key.fieldIds();
+        List<String> values = fieldIds.size() == 1 ? List.of(value) : CompositeKeys.splitValues(value);
+        if (values.size() != fieldIds.size()) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "key '%s' needs %d values separated by commas, for %s, but has %d"
+                            .formatted(key.name(), fieldIds.size(), getKeyFieldNames(keyIndex), values.size()));
+        }
+        for (int index = 0; index < values.size(); index++) {
+            FieldCodec.writeKey(writer, fields.getLabel(fieldIds.get(index)), values.get(index));
+        }
+    }
+
+    /** Returns an event's value of a key, or null if it does not set all of the key's fields. */
+    @Nullable
+    String findKeyValue(int keyIndex, Event event) {
+        List<String> names = getKeyFieldNames(keyIndex);
+        String[] values = new String[names.size()];
+        for (int index = 0; index < values.length; index++) {
+            FieldValue value = FieldValue.find(event.getFields(), names.get(index));
+            if (value == null) {
+                return null;
+            }
+            values[index] = value.text();
+        }
+        return values.length == 1 ? values[0] : CompositeKeys.joinValues(values);
+    }
+
     int getDecisionIndex(String decisionName) {
         return getIndex(decisionNames, decisionName, ErrorCode.UNKNOWN_DECISION, "decision");
     }
@@ -75,6 +109,12 @@ final class StreamCodec {
 
     FieldCodec getParameters(int decisionIndex) {
         return parametersByDecision.get(decisionIndex);
+    }
+
+    private List<String> getKeyFieldNames(int keyIndex) {
+        return descriptor.keys().get(keyIndex).fieldIds().stream()
+                .map(fieldId -> descriptor.fields().get(fieldId).name())
+                .toList();
     }
 
     private int getIndex(List<String> names, String name, ErrorCode code, String description) {

@@ -52,7 +52,7 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Appends {@code event} at most once, and returns its primary key's aggregates once it is durable in two zones. */
     public CompletableFuture<AppendResult> appendAsync(String stream, Event event, AppendOptions options) {
-        return startCall(options.timeout(), call -> EventCalls.append(call, stream, event, options.include()));
+        return startCall(options.timeout(), call -> EventCalls.append(call, stream, event, options));
     }
 
     public AppendResult append(String stream, Event event) {

@@ -10,8 +10,9 @@ import java.util.function.Supplier;
  *
  * @param records the records written since the previous cut; owned and closed by the partition
  * @param windowChunks opaque window inputs since the previous cut, at most 1 MiB each, replayed in order at start
- * @param windowExpiryTime the log time from which {@code windowChunks} affect no window and can be deleted
- * @param logTime the log time at the cut
+ * @param windowExpiryTime {@code windowChunks} can be deleted once the {@code logTime} of a cut reaches this
+ * @param logTime the log time up to which window inputs are obsolete: that of the cut, or earlier while long windows
+ *     need them; see {@link WindowSnapshots}
  * @param metadataEncoder encodes the rest of the partition's state, which replaces that of the previous cut
  */
 public record CheckpointCut(

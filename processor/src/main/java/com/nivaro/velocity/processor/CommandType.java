@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * {@code docs/protocol.md}. Codes and bodies are stored in the log: to change a body, add a type.
  */
 enum CommandType {
-    /** A new event: its record key, {@code bool} has a time, {@code var} time if so, {@code fields} as sent. */
+    /** A new event: its record key, {@code u8} flags as requested, {@code var} time if flagged, {@code fields} as sent. */
     APPEND(1),
     /** A repeated event: {@code var} stream, {@code text} primary key, the original {@code position}. */
     DUPLICATE(2),

@@ -71,7 +71,11 @@ final class EntryApplier {
                 decodeInput(inputs, steps[stepCount++]);
             }
             for (int index = 0; index < stepCount; index++) {
-                events.addInput(inputs.getArray(), steps[index].end, steps[index].key);
+                windows.replayInput(
+                        inputs.getArray(),
+                        steps[index].end,
+                        steps[index].key,
+                        components.progress().getLogTime());
             }
             stepCount = 0;
         }
@@ -89,7 +93,7 @@ final class EntryApplier {
         step.start = inputs.getOffset();
         int length = inputs.readVarInt();
         step.end = inputs.getOffset() + length;
-        windows.decodeKey(windows.readWindowsIndex(inputs), inputs, step.key);
+        windows.decodeInputKey(inputs, step.key);
         inputs.skipBytes(step.end - inputs.getOffset());
     }
 
@@ -98,7 +102,12 @@ final class EntryApplier {
             Step step = steps[index];
             CommandType type = step.type;
             if (type == null) {
-                events.applyDelta(payload, step.start, step.end, step.key);
+                windows.applyInput(
+                        payload,
+                        step.start,
+                        step.end,
+                        step.key,
+                        components.progress().getLogTime());
                 continue;
             }
             components.progress().advancePosition(epoch);

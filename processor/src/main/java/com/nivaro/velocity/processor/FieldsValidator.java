@@ -25,7 +25,7 @@ final class FieldsValidator {
         this.noun = noun;
         this.fields = fields.toArray(FieldDefinition[]::new);
         keyFlags = new boolean[fields.size()];
-        keys.forEach(key -> keyFlags[key.field().id()] = true);
+        keys.forEach(key -> key.fields().forEach(field -> keyFlags[field.id()] = true));
         primaryKeyId = keys.isEmpty() ? NO_FIELD : keys.getFirst().field().id();
     }
 

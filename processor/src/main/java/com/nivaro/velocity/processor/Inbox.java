@@ -2,9 +2,7 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.protocol.PackedText;
 
 /** Makes the delivery of deltas exactly-once: it remembers the last delta that was applied from each source. */
 final class Inbox {
@@ -44,7 +42,7 @@ final class Inbox {
                                     partition, schemaVersion, header.source, header.destination, header.schemaVersion));
         }
         for (int index = 0; index < header.deltaCount; index++) {
-            validateDelta(batch);
+            windows.validateDelta(batch);
         }
         CommandType.DELIVER.writeCommand(batch.getArray(), batchOffset, batch.getOffset() - batchOffset, entry);
     }
@@ -95,20 +93,6 @@ final class Inbox {
         for (int source = 0; source < sequenceBySource.length; source++) {
             sequenceBySource[source] = metadata.readVarLong();
             offsetBySource[source] = metadata.readVarLong();
-        }
-    }
-
-    private void validateDelta(ByteReader batch) {
-        int length = batch.readVarInt();
-        int start = batch.getOffset();
-        KeyWindows keyWindows = windows.getWindows(windows.readWindowsIndex(batch));
-        int keyBytes = PackedText.validate(batch);
-        long time = KeyWindows.requireValidTime(batch.readVarLong());
-        keyWindows.loadValues(batch);
-        int keyIndex = keyWindows.getDefinition().index();
-        if (keyIndex == 0 || keyBytes > Limits.MAX_KEY_BYTES || batch.getOffset() - start != length) {
-            throw new MalformedDataException("invalid delta with keyIndex=%d, keyBytes=%d, time=%d and length=%d"
-                    .formatted(keyIndex, keyBytes, time, length));
         }
     }
 }

@@ -1,81 +1,55 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
-import com.nivaro.velocity.processor.window.WindowSpec;
-import com.nivaro.velocity.processor.window.WindowStore;
-import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import java.util.Arrays;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.List;
+import com.nivaro.velocity.protocol.PackedText;
 import java.util.Map;
-import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The aggregates of one key name, and the format of its window inputs.
  *
- * <p>A window input is the contribution of one event to one key. It has the same bytes in the outbox, in a delta batch
- * and in a checkpoint: {@code var} length, {@code var} stream, {@code var} (key index × 4 + kind), {@code text} key,
- * {@code var} time, and a {@code signed} for each summed field by rising field id. Kind 0, the only one, adds an event.
+ * <p>A window input has the same bytes in the outbox, in a delta batch and in a checkpoint: {@code var} length, {@code
+ * var} stream, {@code var} (key index × 4 + kind), a {@code text} for each field of the key, and the content of its kind.
  */
 final class KeyWindows implements AutoCloseable {
     static final int INPUT_KIND_BITS = 2;
+
+    /** {@code var} time and the {@link Operands} of a new event. */
+    static final int KIND_EVENT = 0;
+
+    /** {@code var} time and the {@link Operands} of an event before and after an update. */
+    static final int KIND_CORRECTION = 1;
+
+    /** Only in a checkpoint: {@code var} table index and entries; see {@link WindowSnapshots}. */
+    static final int KIND_SNAPSHOT = 2;
 
     /** The highest time that a window store accepts. */
     private static final long MAX_TIME = (1L << 47) - 1;
 
     private final KeyDefinition key;
-    /** Null for a primary key without aggregates. */
-    private final @Nullable WindowStore store;
-
-    private final long longestWindowMillis;
-    private final int[] summedFieldIds;
-    /** For each column, an index in {@link #operands}. */
-    private final int[] operandByColumn;
-
-    private final int[] columnByAggregate;
-    /** The loaded value of each summed field, then the 1 that counts add. */
-    private final long[] operands;
-
-    private final long[] columnValues;
-    private final long[] totals;
+    private final int[] keyFieldIds;
+    private final ColumnStore columns;
+    private final AggregateResults results;
+    private final boolean readsMutableField;
+    private final Operands operands;
+    private final Operands previousOperands;
 
     KeyWindows(KeyDefinition key, long hashSeed) {
         this.key = key;
-        List<Column> aggregateColumns = key.aggregates().stream()
-                .map(aggregate -> new Column(aggregate.windowMillis(), aggregate.fieldId()))
-                .toList();
-        List<Column> columns = aggregateColumns.stream()
-                .distinct()
-                .sorted(Comparator.comparingLong(Column::windowMillis))
-                .toList();
-        Map<Long, Integer> columnCountByWindow = new TreeMap<>();
-        columns.forEach(column -> columnCountByWindow.merge(column.windowMillis(), 1, Integer::sum));
-        List<WindowSpec> windows = columnCountByWindow.entrySet().stream()
-                .map(window -> new WindowSpec(window.getKey(), window.getValue()))
-                .toList();
-        summedFieldIds = columns.stream()
-                .mapToInt(Column::fieldId)
-                .filter(fieldId -> fieldId != KeyDefinition.NO_FIELD)
-                .distinct()
-                .sorted()
-                .toArray();
-        operandByColumn = columns.stream()
-                .mapToInt(column -> column.fieldId() == KeyDefinition.NO_FIELD
-                        ? summedFieldIds.length
-                        : Arrays.binarySearch(summedFieldIds, column.fieldId()))
-                .toArray();
-        columnByAggregate = aggregateColumns.stream().mapToInt(columns::indexOf).toArray();
-        operands = new long[summedFieldIds.length + 1];
-        operands[summedFieldIds.length] = 1;
-        columnValues = new long[columns.size()];
-        totals = new long[2 * columns.size()];
-        longestWindowMillis = windows.isEmpty() ? 0 : windows.getLast().windowMillis();
-        store = windows.isEmpty() ? null : new WindowStore(windows, hashSeed);
+        keyFieldIds = key.fields().stream().mapToInt(FieldDefinition::id).toArray();
+        columns = new ColumnStore(
+                key.aggregates().stream()
+                        .flatMap(aggregate -> Column.listColumns(aggregate).stream())
+                        .toList(),
+                hashSeed);
+        results = new AggregateResults(key.aggregates(), columns);
+        readsMutableField = columns.getColumns().stream().anyMatch(Column::readsMutableField);
+        operands = new Operands(columns.getColumns());
+        previousOperands = new Operands(columns.getColumns());
     }
 
     static long requireValidTime(long time) {
@@ -89,108 +63,122 @@ final class KeyWindows implements AutoCloseable {
         return key;
     }
 
-    /** Returns the log time from which no window covers an event at {@code time}. */
-    long getExpiryTime(long time) {
-        return store == null ? Long.MIN_VALUE : time + longestWindowMillis;
+    ColumnStore getColumns() {
+        return columns;
     }
 
-    long hashKey(byte[] array, int keyOffset, int keyLength) {
-        return store == null ? 0 : store.hashKey(array, keyOffset, keyLength);
-    }
-
-    void prefetchKey(long hash) {
-        if (store != null) {
-            store.prefetch(hash);
+    /** Advances past a key that has been validated before. */
+    void skipKey(ByteReader reader) {
+        for (int index = 0; index < keyFieldIds.length; index++) {
+            PackedText.skip(reader);
         }
     }
 
-    /** Loads the values for {@link #addLoadedValues} and {@link #writeInput} from an event. */
-    void loadValues(FieldValues event) {
-        for (int index = 0; index < summedFieldIds.length; index++) {
-            operands[index] = event.getNumber(summedFieldIds[index]);
+    /** Writes the event's value of this key, or returns false if a field of the key is absent. */
+    boolean tryWriteKey(AggregatedEvent event, ByteWriter writer) {
+        for (int fieldId : keyFieldIds) {
+            if (!event.isPresent(fieldId)) {
+                return false;
+            }
+            event.writeText(fieldId, writer);
         }
+        return true;
     }
 
-    /** Loads the values from the end of a window input. */
-    void loadValues(ByteReader input) {
-        for (int index = 0; index < summedFieldIds.length; index++) {
-            operands[index] = input.readSignedVarLong();
-        }
+    /** Loads the operands of a new event, and returns whether it counts in any aggregate. */
+    boolean loadEvent(AggregatedEvent event) {
+        operands.loadEvent(event);
+        return operands.isInAnyColumn();
     }
 
-    void writeInput(byte[] array, int keyOffset, int keyLength, long time, ByteWriter writer) {
+    /** Loads the operands of an updated event, and returns whether the update changes any aggregate. */
+    boolean loadCorrection(AggregatedEvent before, AggregatedEvent after) {
+        if (!readsMutableField) {
+            return false;
+        }
+        previousOperands.loadEvent(before);
+        operands.loadEvent(after);
+        return columns.needsCorrection(previousOperands, operands);
+    }
+
+    /** Starts an input, and returns the offset to pass to {@link SizePrefix#endContent}. Its key follows. */
+    int beginInput(int kind, ByteWriter writer) {
         int prefixOffset = SizePrefix.beginContent(writer);
-        writer.writeVarLong(key.streamId()).writeVarLong((long) key.index() << INPUT_KIND_BITS);
+        writer.writeVarLong(key.streamId()).writeVarLong((long) key.index() << INPUT_KIND_BITS | kind);
+        return prefixOffset;
+    }
+
+    /** Writes an event or a correction with the loaded operands. */
+    void writeInput(int kind, byte[] array, int keyOffset, int keyLength, long time, ByteWriter writer) {
+        int prefixOffset = beginInput(kind, writer);
         writer.writeBytes(array, keyOffset, keyLength).writeVarLong(time);
-        for (int index = 0; index < summedFieldIds.length; index++) {
-            writer.writeSignedVarLong(operands[index]);
+        if (kind == KIND_CORRECTION) {
+            previousOperands.write(writer);
         }
+        operands.write(writer);
         SizePrefix.endContent(writer, prefixOffset);
     }
 
-    /** Adds the loaded values to a key and, if {@code loadsTotals}, loads its totals at {@code logTime}. */
-    void addLoadedValues(WindowOperation operation, byte[] array, long time, long logTime, boolean loadsTotals) {
-        if (store == null) {
-            return;
+    /** Adds the loaded event to a key and, if {@code loadsTotals}, loads its totals at {@code logTime}. */
+    void addLoadedEvent(WindowOperation operation, byte[] array, long time, long logTime, boolean loadsTotals) {
+        columns.addEvent(operation, array, time, operands, logTime, loadsTotals);
+    }
+
+    /** Applies the part of an input that follows its key, and returns the input's expiry time. */
+    long applyInput(WindowOperation operation, ByteReader content, long logTime) {
+        if (operation.inputKind == KIND_SNAPSHOT) {
+            columns.restoreEntries(operation, content, logTime);
+            return logTime;
         }
-        for (int column = 0; column < columnValues.length; column++) {
-            columnValues[column] = operands[operandByColumn[column]];
+        long time = readContent(operation.inputKind, content);
+        if (operation.inputKind == KIND_EVENT) {
+            addLoadedEvent(operation, content.getArray(), time, logTime, false);
+        } else {
+            columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, logTime);
         }
-        store.add(
-                operation.hash,
-                array,
-                operation.keyOffset,
-                operation.keyLength,
-                time,
-                columnValues,
-                logTime,
-                loadsTotals ? totals : null);
+        return columns.getExpiryTime(time, logTime);
+    }
+
+    /** Checks and consumes the key and the content of a delta from another node. */
+    void validateDelta(int kind, ByteReader delta) {
+        if (key.index() == 0 || kind == KIND_SNAPSHOT) {
+            throw new MalformedDataException("invalid delta with keyIndex=%d and kind=%d".formatted(key.index(), kind));
+        }
+        for (int index = 0; index < keyFieldIds.length; index++) {
+            int keyBytes = PackedText.validate(delta);
+            if (keyBytes > Limits.MAX_KEY_BYTES) {
+                throw new MalformedDataException("invalid delta with keyBytes=%d".formatted(keyBytes));
+            }
+        }
+        readContent(kind, delta);
     }
 
     void loadTotals(byte[] array, int keyOffset, int keyLength, long asOf) {
-        if (store != null) {
-            store.read(store.hashKey(array, keyOffset, keyLength), array, keyOffset, keyLength, asOf, totals);
-        }
+        columns.loadResults(array, keyOffset, keyLength, asOf);
     }
 
     /** Writes the loaded totals in the {@code aggregates} encoding. */
     void writeTotals(ByteWriter answer) {
-        answer.writeVarLong(columnByAggregate.length);
-        for (int column : columnByAggregate) {
-            AggregateValues.writeInteger(answer, totals[2 * column], totals[2 * column + 1]);
-        }
+        results.writeValues(answer);
     }
 
-    /** Returns the loaded totals by aggregate name, without those that exceed 64 bits. */
+    /** Returns the loaded totals by aggregate name, without those that are null or exceed 64 bits. */
     Map<String, Object> getTotalsByName() {
-        Map<String, Object> values = new HashMap<>();
-        for (int index = 0; index < columnByAggregate.length; index++) {
-            long low = totals[2 * columnByAggregate[index]];
-            if (totals[2 * columnByAggregate[index] + 1] == low >> 63) {
-                values.put(key.aggregates().get(index).name(), low);
-            }
-        }
-        return values;
-    }
-
-    boolean sweep(long logTime) {
-        return store != null && store.sweep(logTime);
-    }
-
-    long getKeyCount() {
-        return store == null ? 0 : store.getKeyCount();
-    }
-
-    long getAllocatedBytes() {
-        return store == null ? 0 : store.getAllocatedBytes();
+        return results.getValuesByName();
     }
 
     @Override
     public void close() {
-        if (store != null) {
-            store.close();
-        }
+        columns.close();
     }
 
-    private record Column(long windowMillis, int fieldId) {}
+    /** Loads the operands of an event or a correction, and returns its time. */
+    private long readContent(int kind, ByteReader content) {
+        long time = requireValidTime(content.readVarLong());
+        if (kind == KIND_CORRECTION) {
+            previousOperands.read(content);
+        }
+        operands.read(content);
+        return time;
+    }
 }

@@ -172,7 +172,11 @@ public final class PartitionState implements AutoCloseable {
         long windowExpiryTime = components.inputLog().getExpiryTime();
         List<byte[]> windowChunks = components.inputLog().takeChunks();
         return new CheckpointCut(
-                records, windowChunks, windowExpiryTime, getLogTime(), metadata.captureState(components));
+                records,
+                windowChunks,
+                windowExpiryTime,
+                components.windows().beginCheckpoint(getLogTime()),
+                metadata.captureState(components));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */
@@ -185,7 +189,7 @@ public final class PartitionState implements AutoCloseable {
         return components.records().getActiveBytes() + components.inputLog().getInputBytes();
     }
 
-    /** Frees a bounded amount of expired window state, and returns whether more is due. It changes no answer. */
+    /** Frees or snapshots a bounded amount of window state, and returns whether more is due. It changes no answer. */
     public boolean sweep() {
         return components.windows().sweep(getLogTime());
     }

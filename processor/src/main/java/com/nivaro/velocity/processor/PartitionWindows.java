@@ -2,9 +2,9 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.protocol.PackedText;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,6 +16,8 @@ final class PartitionWindows implements AutoCloseable {
 
     private final WindowInputLog inputLog;
     private final StateDigest digest;
+    private final WindowSnapshots snapshots;
+    private final ByteReader content = new ByteReader();
 
     PartitionWindows(Schema schema, long hashSeed, WindowInputLog inputLog, StateDigest digest) {
         this.inputLog = inputLog;
@@ -27,6 +29,7 @@ final class PartitionWindows implements AutoCloseable {
             firstIndexByStream[stream.id() + 1] = allWindows.size();
         }
         windows = allWindows.toArray(KeyWindows[]::new);
+        snapshots = new WindowSnapshots(allWindows, inputLog);
     }
 
     KeyWindows getWindows(int windowsIndex) {
@@ -45,29 +48,45 @@ final class PartitionWindows implements AutoCloseable {
         return firstIndexByStream[streamId + 1] - firstIndexByStream[streamId];
     }
 
-    /** Reads the stream and the key name of a window input, and returns the index of its windows. */
-    int readWindowsIndex(ByteReader input) {
+    /** Reads what follows the length of a window input, up to its content, and starts to prefetch its key. */
+    void decodeInputKey(ByteReader input, WindowOperation operation) {
         int streamId = input.readVarInt();
         int keyHeader = input.readVarInt();
-        int keyIndex = keyHeader >>> KeyWindows.INPUT_KIND_BITS;
-        if (streamId >= firstIndexByStream.length - 1
-                || keyIndex >= getKeyNameCount(streamId)
-                || keyHeader != keyIndex << KeyWindows.INPUT_KIND_BITS) {
-            throw new MalformedDataException(
-                    "window input has unknown stream=%d or key header=%d".formatted(streamId, keyHeader));
-        }
-        return getWindowsIndex(streamId, keyIndex);
+        operation.inputKind = getInputKind(keyHeader);
+        decodeKey(findWindowsIndex(streamId, keyHeader), input, operation);
     }
 
-    /** Reads a {@code text} key into {@code operation}, and starts to prefetch it. */
+    /** Checks and consumes one window input from another node. */
+    void validateDelta(ByteReader batch) {
+        int length = batch.readVarInt();
+        content.wrap(batch.getArray(), batch.skipBytes(length), length);
+        int streamId = content.readVarInt();
+        int keyHeader = content.readVarInt();
+        windows[findWindowsIndex(streamId, keyHeader)].validateDelta(getInputKind(keyHeader), content);
+        content.requireEnd();
+    }
+
+    /** Applies and records the window input from {@code start} to {@code end}, whose key has been decoded. */
+    void applyInput(byte[] array, int start, int end, WindowOperation key, long logTime) {
+        recordInput(array, start, end - start, replayInput(array, end, key, logTime), logTime);
+    }
+
+    /** Applies the window input that ends at {@code end} without recording it, and returns its expiry time. */
+    long replayInput(byte[] array, int end, WindowOperation key, long logTime) {
+        int keyEnd = key.keyOffset + key.keyLength;
+        return windows[key.windowsIndex].applyInput(key, content.wrap(array, keyEnd, end - keyEnd), logTime);
+    }
+
+    /** Reads a key into {@code operation}, and starts to prefetch it. */
     void decodeKey(int windowsIndex, ByteReader reader, WindowOperation operation) {
         int keyOffset = reader.getOffset();
-        PackedText.skip(reader);
+        windows[windowsIndex].skipKey(reader);
         operation.windowsIndex = windowsIndex;
         operation.keyOffset = keyOffset;
         operation.keyLength = reader.getOffset() - keyOffset;
-        operation.hash = windows[windowsIndex].hashKey(reader.getArray(), keyOffset, operation.keyLength);
-        windows[windowsIndex].prefetchKey(operation.hash);
+        WindowStore store = windows[windowsIndex].getColumns().getStore();
+        operation.hash = store.hashKey(reader.getArray(), keyOffset, operation.keyLength);
+        store.prefetch(operation.hash);
     }
 
     /** Adds an applied window input to the digest and, unless it has expired, to the next checkpoint. */
@@ -78,10 +97,15 @@ final class PartitionWindows implements AutoCloseable {
         }
     }
 
+    /** See {@link WindowSnapshots#beginCheckpoint}. */
+    long beginCheckpoint(long logTime) {
+        return snapshots.beginCheckpoint(logTime);
+    }
+
     boolean sweep(long logTime) {
-        boolean isBehind = false;
+        boolean isBehind = snapshots.writeSlice(logTime);
         for (KeyWindows keyWindows : windows) {
-            isBehind |= keyWindows.sweep(logTime);
+            isBehind |= keyWindows.getColumns().getStore().sweep(logTime);
         }
         return isBehind;
     }
@@ -89,7 +113,7 @@ final class PartitionWindows implements AutoCloseable {
     long getKeyCount() {
         long keyCount = 0;
         for (KeyWindows keyWindows : windows) {
-            keyCount += keyWindows.getKeyCount();
+            keyCount += keyWindows.getColumns().getStore().getKeyCount();
         }
         return keyCount;
     }
@@ -97,7 +121,7 @@ final class PartitionWindows implements AutoCloseable {
     long getAllocatedBytes() {
         long allocatedBytes = 0;
         for (KeyWindows keyWindows : windows) {
-            allocatedBytes += keyWindows.getAllocatedBytes();
+            allocatedBytes += keyWindows.getColumns().getStore().getAllocatedBytes();
         }
         return allocatedBytes;
     }
@@ -107,5 +131,20 @@ final class PartitionWindows implements AutoCloseable {
         for (KeyWindows keyWindows : windows) {
             keyWindows.close();
         }
+    }
+
+    private int findWindowsIndex(int streamId, int keyHeader) {
+        int keyIndex = keyHeader >>> KeyWindows.INPUT_KIND_BITS;
+        if (streamId >= firstIndexByStream.length - 1
+                || keyIndex >= getKeyNameCount(streamId)
+                || getInputKind(keyHeader) > KeyWindows.KIND_SNAPSHOT) {
+            throw new MalformedDataException(
+                    "window input has unknown stream=%d or key header=%d".formatted(streamId, keyHeader));
+        }
+        return getWindowsIndex(streamId, keyIndex);
+    }
+
+    private static int getInputKind(int keyHeader) {
+        return keyHeader & ((1 << KeyWindows.INPUT_KIND_BITS) - 1);
     }
 }

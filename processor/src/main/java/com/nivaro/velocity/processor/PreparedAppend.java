@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
  * An event that becomes an append, a duplicate or a refusal.
  *
  * @param time the time as sent, or {@link #NO_TIME}
+ * @param excludesCurrent whether the answer has the aggregates from before the event
  */
-record PreparedAppend(byte[] recordKey, long time, byte[] fields) implements PreparedWrite {
+record PreparedAppend(byte[] recordKey, long time, byte[] fields, boolean excludesCurrent) implements PreparedWrite {
+    // The flags of the request and of the command.
+    static final int FLAG_HAS_TIME = 1;
+    static final int FLAG_EXCLUDE_CURRENT = 2;
+
     static final long NO_TIME = -1;
 
     private static final String CONFLICT_MESSAGE = "an event with this key and id has other fields or another time";
@@ -33,7 +38,8 @@ record PreparedAppend(byte[] recordKey, long time, byte[] fields) implements Pre
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, FUTURE_MESSAGE, entry);
         } else {
             int prefixOffset = CommandType.APPEND.beginCommand(entry);
-            entry.writeBytes(recordKey).writeBoolean(time != NO_TIME);
+            entry.writeBytes(recordKey)
+                    .writeByte((time != NO_TIME ? FLAG_HAS_TIME : 0) | (excludesCurrent ? FLAG_EXCLUDE_CURRENT : 0));
             if (time != NO_TIME) {
                 entry.writeVarLong(time);
             }

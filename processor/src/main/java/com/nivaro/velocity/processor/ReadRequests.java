@@ -51,8 +51,7 @@ final class ReadRequests {
                     ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%d".formatted(stream.name(), keyIndex));
         }
         boolean listsSources = RequestValidator.readFlag(body, FLAG_LIST_SOURCES) && keyIndex > 0;
-        int keyOffset = validator.validateLocalKey(
-                body, stream.keys().get(keyIndex).field().name());
+        int keyOffset = validator.validateLocalKey(body, stream.keys().get(keyIndex));
         byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
         return new AggregatesRead(
                 components.windows().getWindows(stream.id(), keyIndex), key, listsSources ? components.inbox() : null);

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
@@ -20,8 +21,6 @@ import java.util.List;
 final class RequestValidator {
     static final String EVENT_ID = "id";
     static final String IDEMPOTENCY_KEY = "idempotency key";
-
-    private static final int FLAG_HAS_TIME = 1;
 
     private final List<StreamDefinition> streams;
     private final List<FieldsValidator> eventValidators;
@@ -58,17 +57,32 @@ final class RequestValidator {
 
     /** Reads a flags byte, of which only {@code flag} may be set, and returns whether it is. */
     static boolean readFlag(ByteReader reader, int flag) {
+        return readFlags(reader, flag) != 0;
+    }
+
+    /** Reads a flags byte, of which only {@code knownFlags} may be set. */
+    static int readFlags(ByteReader reader, int knownFlags) {
         int flags = reader.readByte();
-        if ((flags & ~flag) != 0) {
+        if ((flags & ~knownFlags) != 0) {
             throw createInvalidInput("flags=%d has bits that this node does not support".formatted(flags));
         }
-        return flags != 0;
+        return flags;
     }
 
     /** Like {@link #validateKey}, for a key that must belong to this partition. */
     int validateLocalKey(ByteReader reader, String name) {
         int offset = validateKey(reader, name);
         requireLocal(findPartition(reader.getArray(), offset, reader.getOffset()), name);
+        return offset;
+    }
+
+    /** Like {@link #validateLocalKey}, for the value of {@code key}, which may be composite. */
+    int validateLocalKey(ByteReader reader, KeyDefinition key) {
+        int offset = reader.getOffset();
+        for (int index = 0; index < key.fields().size(); index++) {
+            validateKey(reader, key.fields().get(index).name());
+        }
+        requireLocal(findPartition(reader.getArray(), offset, reader.getOffset()), key.name());
         return offset;
     }
 
@@ -82,7 +96,8 @@ final class RequestValidator {
 
     PreparedWrite prepareAppend(ByteReader body) {
         StreamDefinition stream = readStream(body);
-        boolean hasTime = readFlag(body, FLAG_HAS_TIME);
+        int flags = readFlags(body, PreparedAppend.FLAG_HAS_TIME | PreparedAppend.FLAG_EXCLUDE_CURRENT);
+        boolean hasTime = (flags & PreparedAppend.FLAG_HAS_TIME) != 0;
         byte[] recordKey = readEventKey(body, stream);
         long time = hasTime ? body.readVarLong() : PreparedAppend.NO_TIME;
         if (hasTime && time < 0) {
@@ -90,7 +105,11 @@ final class RequestValidator {
         }
         int fieldsOffset = body.getOffset();
         eventValidators.get(stream.id()).validateFields(body);
-        return new PreparedAppend(recordKey, time, Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()));
+        return new PreparedAppend(
+                recordKey,
+                time,
+                Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()),
+                (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0);
     }
 
     /** Reads an event's id and primary key, and returns its record key. */

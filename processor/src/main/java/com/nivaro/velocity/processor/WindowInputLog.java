@@ -18,6 +18,7 @@ final class WindowInputLog {
     private final ByteWriter openChunk = new ByteWriter();
     private List<byte[]> chunks = new ArrayList<>();
     private long inputBytes;
+    private long totalBytes;
     private long expiryTime;
 
     WindowInputLog(long schemaVersion) {
@@ -33,11 +34,17 @@ final class WindowInputLog {
         }
         openChunk.writeBytes(array, offset, length);
         inputBytes += length;
+        totalBytes += length;
         expiryTime = Math.max(expiryTime, inputExpiryTime);
     }
 
     long getInputBytes() {
         return inputBytes;
+    }
+
+    /** Returns the size of all inputs since the partition was created or restored. */
+    long getTotalBytes() {
+        return totalBytes;
     }
 
     /** Returns the log time from which no window covers any of the collected inputs. */

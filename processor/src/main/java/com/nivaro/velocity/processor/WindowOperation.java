@@ -5,6 +5,9 @@ final class WindowOperation {
     /** An index for {@link PartitionWindows#getWindows(int)}. */
     int windowsIndex;
 
+    /** The kind of the window input, if the key is that of one. */
+    int inputKind;
+
     int keyOffset;
     int keyLength;
     long hash;

@@ -71,7 +71,7 @@ class CheckpointTest {
                 .hasMessageContaining("expected partition 0 of 2");
         metadata[0]++;
         assertThatThrownBy(() -> new PartitionState(SCHEMA, 0, 1, 1, metadata))
-                .hasMessageContaining("format version=2");
+                .hasMessageContaining("format version=" + metadata[0]);
     }
 
     @Test

@@ -68,7 +68,7 @@ class RequestValidationTest {
     void refusesUnknownIdsAndFlags() {
         byte[] append = requests.encodeAppend("e", "c1", null, FIELDS);
         assertRefused(APPEND, replaceByte(append, 0, 99), ErrorCode.UNKNOWN_STREAM, "id=99");
-        assertRefused(APPEND, replaceByte(append, 1, 2), INVALID_INPUT, "flags=2");
+        assertRefused(APPEND, replaceByte(append, 1, 64), INVALID_INPUT, "flags=64");
         assertRefused(APPEND, replaceByte(append, append.length - 2, 98), INVALID_INPUT, "field id=49 is unknown");
         assertRefused(APPEND, replaceByte(append, append.length - 2, 2), INVALID_INPUT, "out of order");
         assertRefused(DECIDE, replaceByte(encodeRefund("k", "c1"), 1, 99), ErrorCode.UNKNOWN_DECISION, "id=99");

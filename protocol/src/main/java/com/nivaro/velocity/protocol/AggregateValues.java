@@ -10,6 +10,11 @@ public final class AggregateValues {
     private static final int TAG_INT128 = 2;
     private static final int TAG_TEXT = 3;
     private static final int TAG_DOUBLE = 4;
+    private static final int TAG_BOOL = 5;
+    private static final int TAG_LOWER_BOUND = 6;
+
+    /** A count that has exceeded its cap: the true one is at least {@code value}. */
+    public record LowerBound(long value) {}
 
     private AggregateValues() {}
 
@@ -22,16 +27,44 @@ public final class AggregateValues {
         }
     }
 
-    /** Returns a {@link Long}, a {@link BigInteger} if the value exceeds 64 bits, a string, a double or null. */
+    public static void writeCount(ByteWriter writer, long count, boolean isLowerBound) {
+        writer.writeByte(isLowerBound ? TAG_LOWER_BOUND : TAG_INT64).writeSignedVarLong(count);
+    }
+
+    public static void writeNone(ByteWriter writer) {
+        writer.writeByte(TAG_NONE);
+    }
+
+    public static void writeBoolean(ByteWriter writer, boolean value) {
+        writer.writeByte(TAG_BOOL).writeBoolean(value);
+    }
+
+    public static void writeDouble(ByteWriter writer, double value) {
+        writer.writeByte(TAG_DOUBLE).writeLong(Double.doubleToLongBits(value));
+    }
+
+    /** The content of {@code text} is in the {@code text} encoding. */
+    public static void writeText(ByteWriter writer, ByteWriter text) {
+        writer.writeByte(TAG_TEXT).writeBytes(text.getArray(), 0, text.getSize());
+    }
+
+    /** Converts a 128-bit two's complement integer. */
+    public static BigInteger toBigInteger(long low, long high) {
+        return BigInteger.valueOf(high).shiftLeft(Long.SIZE).add(new BigInteger(Long.toUnsignedString(low)));
+    }
+
+    /**
+     * Returns a {@link Long}, a {@link BigInteger} if the value exceeds 64 bits, a {@link LowerBound}, a string, a
+     * double, a boolean or null.
+     */
     public static @Nullable Object read(ByteReader reader) {
         int tag = reader.readByte();
         return switch (tag) {
             case TAG_NONE -> null;
             case TAG_INT64 -> Long.valueOf(reader.readSignedVarLong());
-            case TAG_INT128 -> {
-                BigInteger low = new BigInteger(Long.toUnsignedString(reader.readLong()));
-                yield BigInteger.valueOf(reader.readLong()).shiftLeft(Long.SIZE).add(low);
-            }
+            case TAG_INT128 -> toBigInteger(reader.readLong(), reader.readLong());
+            case TAG_BOOL -> Boolean.valueOf(reader.readBoolean());
+            case TAG_LOWER_BOUND -> new LowerBound(reader.readSignedVarLong());
             case TAG_TEXT -> PackedText.read(reader);
             case TAG_DOUBLE -> Double.valueOf(Double.longBitsToDouble(reader.readLong()));
             default -> throw new MalformedDataException("unknown aggregate value tag %d".formatted(tag));

@@ -33,15 +33,31 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         }
     }
 
-    /** A key with aggregates, whose value is the field {@code fieldId}. */
-    public record Key(String name, int fieldId, List<String> aggregateNames) {
+    /** A key with aggregates. Its value is that of the fields {@code fieldIds}, of which a composite key has several. */
+    public record Key(String name, List<Integer> fieldIds, List<String> aggregateNames) {
+        public Key(String name, int fieldId, List<String> aggregateNames) {
+            this(name, List.of(fieldId), aggregateNames);
+        }
+
+        /** Returns the first field, which for the primary key is the only one. */
+        public int fieldId() {
+            return fieldIds.get(0);
+        }
+
         static Key read(ByteReader reader) {
-            return new Key(reader.readString(), reader.readVarInt(), reader.readList(ByteReader::readString));
+            return new Key(
+                    reader.readString(),
+                    reader.readList(ByteReader::readVarInt),
+                    reader.readList(ByteReader::readString));
+        }
+
+        boolean isAmongFields(int fieldCount) {
+            return !fieldIds.isEmpty() && fieldIds.stream().allMatch(fieldId -> fieldId < fieldCount);
         }
 
         void write(ByteWriter writer) {
             writer.writeString(name)
-                    .writeVarLong(fieldId)
+                    .writeList(fieldIds, (fieldId, out) -> out.writeVarLong(fieldId))
                     .writeList(aggregateNames, (text, out) -> out.writeString(text));
         }
     }
@@ -65,7 +81,8 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
                     reader.readList(Field::read),
                     reader.readList(Key::read),
                     reader.readList(Decision::read));
-            if (stream.keys.isEmpty() || stream.keys.stream().anyMatch(key -> key.fieldId() >= stream.fields.size())) {
+            if (stream.keys.isEmpty()
+                    || stream.keys.stream().anyMatch(key -> !key.isAmongFields(stream.fields.size()))) {
                 throw new MalformedDataException("a key of stream %s is not among its fields".formatted(stream.name));
             }
             return stream;

@@ -4,12 +4,15 @@ import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import dev.cel.bundle.Cel;
+import dev.cel.bundle.CelBuilder;
 import dev.cel.bundle.CelFactory;
 import dev.cel.checker.CelStandardDeclarations;
 import dev.cel.checker.CelStandardDeclarations.StandardFunction;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
+import dev.cel.common.ast.CelExpr;
+import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.CelTypeProvider;
 import dev.cel.common.types.SimpleType;
@@ -20,9 +23,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Compiles the CEL expressions of one decision. Their cost is bounded at compile time: the text is short and there
+ * Compiles the CEL expressions of one decision or filter. Their cost is bounded at compile time: the text is short and there
  * are no loops or regular expressions. Calendar functions are absent because their result depends on the JDK's time
  * zone data, which may differ between replicas.
  */
@@ -64,24 +69,42 @@ final class ExpressionCompiler {
     private final Cel cel;
 
     ExpressionCompiler(List<FieldDefinition> parameters, List<FieldDefinition> fields, KeyDefinition primaryKey) {
-        Map<String, CelType> eventMembers = getMemberTypes(fields);
-        eventMembers.put(Expression.EVENT_ID, SimpleType.STRING);
-        eventMembers.put(Expression.EVENT_TIME, SimpleType.INT);
-        Map<String, CelType> aggregateMembers = new HashMap<>();
-        primaryKey.aggregates().forEach(aggregate -> aggregateMembers.put(aggregate.name(), SimpleType.INT));
-        CelType parametersType = createStruct("Parameters", getMemberTypes(parameters));
-        CelType eventType = createStruct("Event", eventMembers);
-        CelType aggregatesType = createStruct("Aggregates", aggregateMembers);
-        cel = CelFactory.plannerCelBuilder()
+        this(Map.of(
+                Expression.PARAMETERS, createStruct("Parameters", getMemberTypes(parameters)),
+                Expression.EVENT, createEventType(fields),
+                Expression.AGGREGATES, createAggregatesType(primaryKey),
+                Expression.NOW, SimpleType.INT));
+    }
+
+    /** Creates a compiler for {@code where}, which sees only the event. */
+    ExpressionCompiler(List<FieldDefinition> fields) {
+        this(Map.of(Expression.EVENT, createEventType(fields)));
+    }
+
+    private ExpressionCompiler(Map<String, CelType> typeByVariable) {
+        CelBuilder builder = CelFactory.plannerCelBuilder()
                 .setOptions(OPTIONS)
                 .setStandardDeclarations(FUNCTIONS)
                 .setStandardMacros(CelStandardMacro.HAS)
-                .setTypeProvider(new StructTypes(ImmutableList.of(parametersType, eventType, aggregatesType)))
-                .addVar(Expression.PARAMETERS, parametersType)
-                .addVar(Expression.EVENT, eventType)
-                .addVar(Expression.AGGREGATES, aggregatesType)
-                .addVar(Expression.NOW, SimpleType.INT)
-                .build();
+                .setTypeProvider(new StructTypes(typeByVariable.values().stream()
+                        .filter(StructType.class::isInstance)
+                        .collect(ImmutableList.toImmutableList())));
+        typeByVariable.forEach(builder::addVar);
+        cel = builder.build();
+    }
+
+    /** Returns every NAME for which a valid expression contains {@code x.NAME}. */
+    Set<String> listSelectedNames(YamlValue source) {
+        try {
+            return CelNavigableAst.fromAst(cel.parse(source.getText()).getAst())
+                    .getRoot()
+                    .allNodes()
+                    .filter(node -> node.getKind() == CelExpr.ExprKind.Kind.SELECT)
+                    .map(node -> node.expr().select().field())
+                    .collect(Collectors.toSet());
+        } catch (CelValidationException exception) {
+            throw source.createError("invalid expression: " + exception.getMessage());
+        }
     }
 
     Expression compileExpression(YamlValue source, FieldType resultType) {
@@ -99,6 +122,25 @@ final class ExpressionCompiler {
         } catch (CelEvaluationException exception) {
             throw source.createError("invalid expression: " + exception.getMessage());
         }
+    }
+
+    private static CelType createEventType(List<FieldDefinition> fields) {
+        Map<String, CelType> members = getMemberTypes(fields);
+        members.put(Expression.EVENT_ID, SimpleType.STRING);
+        members.put(Expression.EVENT_TIME, SimpleType.INT);
+        return createStruct("Event", members);
+    }
+
+    private static CelType createAggregatesType(KeyDefinition key) {
+        Map<Class<?>, CelType> typeByClass = Map.of(
+                Long.class, SimpleType.INT,
+                Double.class, SimpleType.DOUBLE,
+                String.class, SimpleType.STRING,
+                Boolean.class, SimpleType.BOOL);
+        Map<String, CelType> members = new HashMap<>();
+        key.aggregates()
+                .forEach(aggregate -> members.put(aggregate.name(), typeByClass.get(aggregate.getValueClass())));
+        return createStruct("Aggregates", members);
     }
 
     private static Map<String, CelType> getMemberTypes(List<FieldDefinition> fields) {

@@ -4,21 +4,23 @@ import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.List;
 
 /**
- * A primary or secondary key of a stream, with its aggregates.
+ * A primary or secondary key of a stream, with its aggregates. Its value is the {@code text} of each of its fields.
  *
  * @param index the index among the stream's keys; 0 is the primary key
+ * @param fields one field, or several for a composite key, which is always secondary
  */
-public record KeyDefinition(int streamId, int index, FieldDefinition field, List<Aggregate> aggregates) {
-    /** The {@link Aggregate#fieldId} of a count. */
-    public static final int NO_FIELD = -1;
+public record KeyDefinition(
+        int streamId, int index, String name, List<FieldDefinition> fields, List<AggregateDefinition> aggregates) {
 
-    /** The sum of the field {@code fieldId}, or the count of events, over a sliding window. */
-    public record Aggregate(String name, int fieldId, long windowMillis) {}
+    /** Returns the first field, which for the primary key is the only one. */
+    public FieldDefinition field() {
+        return fields.getFirst();
+    }
 
     SchemaDescriptor.Key toDescriptor() {
         return new SchemaDescriptor.Key(
-                field.name(),
-                field.id(),
-                aggregates.stream().map(Aggregate::name).toList());
+                name,
+                fields.stream().map(FieldDefinition::id).toList(),
+                aggregates.stream().map(AggregateDefinition::name).toList());
     }
 }

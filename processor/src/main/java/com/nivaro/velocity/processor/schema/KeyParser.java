@@ -1,20 +1,15 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.nivaro.velocity.processor.schema.KeyDefinition.Aggregate;
-import com.nivaro.velocity.processor.window.WindowSpec;
-import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.Map;
 
-/** Parses {@code primary_key} and {@code aggregates} of a stream. */
+/** Parses {@code primary_key}, {@code composite_keys} and {@code aggregates} of a stream. */
 final class KeyParser {
-    private static final Pattern DURATION = Pattern.compile("([0-9]{1,12})(ms|s|m|h|d)");
-    private static final Duration MAX_WINDOW = Duration.ofDays(3660);
-    private static final int MAX_AGGREGATE_COUNT = WindowSpec.MAX_COLUMN_COUNT;
+    private static final int MAX_AGGREGATE_COUNT = Long.SIZE;
+    private static final int MAX_KEY_FIELD_COUNT = 4;
     private static final byte[] EMPTY_TEXT = {0};
 
     private KeyParser() {}
@@ -27,23 +22,52 @@ final class KeyParser {
             throw primaryKey.createError(
                     "field %s must not be optional or have a default".formatted(primaryField.name()));
         }
+        Map<String, List<FieldDefinition>> compositeKeys = parseCompositeKeys(stream, fields);
+        AggregateParser aggregateParser = new AggregateParser(fields);
         List<KeyDefinition> keys = new ArrayList<>();
-        keys.add(new KeyDefinition(streamId, 0, primaryField, List.of()));
+        keys.add(new KeyDefinition(streamId, 0, primaryField.name(), List.of(primaryField), List.of()));
         for (YamlValue key : stream.getMembersOf("aggregates")) {
-            FieldDefinition field = resolveKeyField(fields, key.name(), key);
-            List<Aggregate> aggregates = key.getMembers().stream()
-                    .map(aggregate -> parseAggregate(aggregate, fields))
+            List<FieldDefinition> keyFields = compositeKeys.get(key.name());
+            if (keyFields == null) {
+                keyFields = List.of(resolveKeyField(fields, key.name(), key));
+            }
+            List<AggregateDefinition> aggregates = key.getMembers().stream()
+                    .map(aggregateParser::parseAggregate)
                     .toList();
             if (aggregates.isEmpty() || aggregates.size() > MAX_AGGREGATE_COUNT) {
                 throw key.createError("expected 1 to %d aggregates".formatted(MAX_AGGREGATE_COUNT));
             }
-            if (field.id() == primaryField.id()) {
-                keys.set(0, new KeyDefinition(streamId, 0, field, aggregates));
+            if (key.name().equals(primaryField.name())) {
+                keys.set(0, new KeyDefinition(streamId, 0, key.name(), keyFields, aggregates));
             } else {
-                keys.add(new KeyDefinition(streamId, keys.size(), field, aggregates));
+                keys.add(new KeyDefinition(streamId, keys.size(), key.name(), keyFields, aggregates));
             }
         }
         return List.copyOf(keys);
+    }
+
+    private static Map<String, List<FieldDefinition>> parseCompositeKeys(
+            YamlValue stream, List<FieldDefinition> fields) {
+        Map<String, List<FieldDefinition>> fieldsByKeyName = new LinkedHashMap<>();
+        for (YamlValue key : stream.getMembersOf("composite_keys")) {
+            if (fields.stream().anyMatch(field -> field.name().equals(key.name()))) {
+                throw key.createError("the name is already that of a field");
+            }
+            if (stream.getMembersOf("aggregates").stream()
+                    .noneMatch(member -> member.name().equals(key.name()))) {
+                throw key.createError("the key is not listed under aggregates");
+            }
+            List<FieldDefinition> keyFields = stream.getMember("composite_keys").getElementsOf(key.name()).stream()
+                    .map(element -> resolveKeyField(fields, element.getText(), element))
+                    .toList();
+            if (keyFields.size() < 2
+                    || keyFields.size() > MAX_KEY_FIELD_COUNT
+                    || keyFields.stream().distinct().count() < keyFields.size()) {
+                throw key.createError("expected 2 to %d different fields".formatted(MAX_KEY_FIELD_COUNT));
+            }
+            fieldsByKeyName.put(key.name(), keyFields);
+        }
+        return fieldsByKeyName;
     }
 
     private static FieldDefinition resolveKeyField(List<FieldDefinition> fields, String name, YamlValue reference) {
@@ -55,52 +79,5 @@ final class KeyParser {
             throw reference.createError("the default of a key must not be empty");
         }
         return field;
-    }
-
-    private static Aggregate parseAggregate(YamlValue aggregate, List<FieldDefinition> fields) {
-        YamlValue function = aggregate.getMember("function");
-        int fieldId = switch (function.getText()) {
-            case "count" -> {
-                aggregate.requireKnownKeys("function", "window");
-                yield KeyDefinition.NO_FIELD;
-            }
-            case "sum" -> {
-                aggregate.requireKnownKeys("function", "field", "window");
-                yield resolveSummedField(aggregate.getMember("field"), fields);
-            }
-            default ->
-                throw function.createError(
-                        "unknown function '%s'; expected count or sum".formatted(function.getText()));
-        };
-        return new Aggregate(aggregate.name(), fieldId, parseWindowMillis(aggregate.getMember("window")));
-    }
-
-    private static int resolveSummedField(YamlValue reference, List<FieldDefinition> fields) {
-        FieldDefinition field = FieldParser.resolveField(fields, reference.getText(), reference);
-        if (field.mutable() || (field.type() != FieldType.INT && field.type() != FieldType.BOOL)) {
-            throw reference.createError(
-                    "sum needs an immutable int or bool field, which %s is not".formatted(field.name()));
-        }
-        return field.id();
-    }
-
-    private static long parseWindowMillis(YamlValue window) {
-        Matcher matcher = DURATION.matcher(window.getText());
-        if (!matcher.matches()) {
-            throw window.createError(
-                    "'%s' is not a duration such as 500ms, 30s, 5m, 24h or 30d".formatted(window.getText()));
-        }
-        long count = Long.parseLong(matcher.group(1));
-        Duration duration = switch (matcher.group(2)) {
-            case "ms" -> Duration.ofMillis(count);
-            case "s" -> Duration.ofSeconds(count);
-            case "m" -> Duration.ofMinutes(count);
-            case "h" -> Duration.ofHours(count);
-            default -> Duration.ofDays(count);
-        };
-        if (duration.isZero() || duration.compareTo(MAX_WINDOW) > 0) {
-            throw window.createError("%s is outside 1ms to %dd".formatted(window.getText(), MAX_WINDOW.toDays()));
-        }
-        return duration.toMillis();
     }
 }

@@ -67,7 +67,7 @@ public final class Schema {
     }
 
     private static StreamDefinition parseStream(YamlValue stream, int streamId) {
-        stream.requireKnownKeys("fields", "mutable_fields", "primary_key", "aggregates", "decisions");
+        stream.requireKnownKeys("fields", "mutable_fields", "primary_key", "composite_keys", "aggregates", "decisions");
         List<FieldDefinition> fields = new ArrayList<>();
         stream.getMember("fields").getMembers().forEach(field -> addField(fields, field, false));
         stream.getMembersOf("mutable_fields").forEach(field -> addField(fields, field, true));

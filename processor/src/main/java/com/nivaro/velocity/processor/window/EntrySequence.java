@@ -17,7 +17,7 @@ import static com.nivaro.velocity.processor.window.SlabAllocator.getAddress;
  * <p>Time is divided into periods of half the codec's span. Buffered entries are always from the period of the newest
  * time or the one before, which keeps them decodable without tracking the oldest.
  */
-final class EntrySequence {
+final class EntrySequence implements SlotContents {
     private static final int CONTENT_OFFSET = Long.BYTES;
     private static final int MAX_CAPACITY = 64;
 
@@ -112,7 +112,8 @@ final class EntrySequence {
     }
 
     /** Frees the buffer and detaches the tree. */
-    void freeEntries(long sequence) {
+    @Override
+    public void freeEntries(long sequence) {
         int capacity = getKind(getLong(sequence));
         if (capacity == CAPACITY_WITH_TREE) {
             tree.detachTree(getBlock(sequence));
@@ -123,8 +124,8 @@ final class EntrySequence {
         }
     }
 
-    /** See {@link EntryTree#freeDetachedNodes}. */
-    boolean freeDetachedNodes(int maxNodeCount) {
+    @Override
+    public boolean freeDetachedNodes(int maxNodeCount) {
         return tree.freeDetachedNodes(maxNodeCount);
     }
 

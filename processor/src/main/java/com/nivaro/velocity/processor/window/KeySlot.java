@@ -3,8 +3,9 @@ package com.nivaro.velocity.processor.window;
 import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
 import static com.nivaro.velocity.processor.window.SlabAllocator.getAddress;
+import static com.nivaro.velocity.processor.window.Words.readWord;
 
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.protocol.ByteWriter;
 
 /**
  * The layout of a hash table slot.
@@ -31,7 +32,7 @@ final class KeySlot {
     static long encodeTag(int hash, byte[] array, int offset, int length) {
         long keyBits = length > MAX_INLINE_KEY_BYTES
                 ? (long) length << 8 | EXTERNAL_KEY
-                : readKeyWord(array, offset + Long.BYTES, length - Long.BYTES) << 8 | (length + 1);
+                : readWord(array, offset + Long.BYTES, length - Long.BYTES) << 8 | (length + 1);
         return (long) hash << 32 | keyBits;
     }
 
@@ -54,10 +55,10 @@ final class KeySlot {
     static boolean hasKey(long slot, byte[] array, int offset, int length) {
         long content = getLong(slot + KEY_OFFSET);
         if (length <= MAX_INLINE_KEY_BYTES) {
-            return content == readKeyWord(array, offset, length);
+            return content == readWord(array, offset, length);
         }
         for (int index = 0; index < length; index += Long.BYTES) {
-            if (getLong(getAddress(content) + index) != readKeyWord(array, offset + index, length - index)) {
+            if (getLong(getAddress(content) + index) != readWord(array, offset + index, length - index)) {
                 return false;
             }
         }
@@ -65,17 +66,24 @@ final class KeySlot {
     }
 
     static void storeKey(long slot, long tag, byte[] array, int offset, int length, BlockCache blocks) {
-        long content;
-        if (length <= MAX_INLINE_KEY_BYTES) {
-            content = readKeyWord(array, offset, length);
-        } else {
-            content = blocks.allocateBlock(length);
-            for (int index = 0; index < length; index += Long.BYTES) {
-                putLong(getAddress(content) + index, readKeyWord(array, offset + index, length - index));
-            }
-        }
+        long content = length <= MAX_INLINE_KEY_BYTES
+                ? readWord(array, offset, length)
+                : Words.createBlock(array, offset, length, blocks);
         putLong(slot, tag);
         putLong(slot + KEY_OFFSET, content);
+    }
+
+    /** Writes the {@code i32} hash, the {@code var} length and the bytes of a slot's key. */
+    static void writeKey(long slot, ByteWriter writer) {
+        long tag = getTag(slot);
+        long content = getLong(slot + KEY_OFFSET);
+        int length = hasExternalKey(slot) ? (int) tag >>> 8 : (int) (tag & 0xFF) - 1;
+        int start = writer.writeInt(getHash(tag)).writeVarLong(length).getSize();
+        if (hasExternalKey(slot)) {
+            Words.writeBlock(content, length, writer);
+        } else {
+            writer.writeLong(content).writeInt((int) tag >>> 8).truncate(start + length);
+        }
     }
 
     static void prefetchKey(long slot, Prefetcher prefetcher) {
@@ -103,17 +111,5 @@ final class KeySlot {
 
     private static boolean hasExternalKey(long slot) {
         return (getTag(slot) & 0xFF) == EXTERNAL_KEY;
-    }
-
-    /** Reads up to 8 of {@code remainingBytes}, padded with zeros. */
-    private static long readKeyWord(byte[] array, int offset, int remainingBytes) {
-        if (remainingBytes >= Long.BYTES) {
-            return LittleEndian.getLong(array, offset);
-        }
-        long word = 0;
-        for (int index = 0; index < remainingBytes; index++) {
-            word |= (array[offset + index] & 0xFFL) << (index * Byte.SIZE);
-        }
-        return word;
     }
 }

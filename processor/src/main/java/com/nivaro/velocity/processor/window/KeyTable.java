@@ -4,6 +4,8 @@ import static com.nivaro.velocity.processor.window.KeySlot.getHash;
 import static com.nivaro.velocity.processor.window.KeySlot.getTag;
 import static com.nivaro.velocity.processor.window.SegmentDirectory.getPosition;
 
+import com.nivaro.velocity.protocol.ByteWriter;
+
 /**
  * Maps keys to {@link EntrySequence} addresses by extendible hashing, so that growing or shrinking rehashes at most two
  * segments of 64 KiB. A hash's position selects the segment, and its low bits start linear probing within it. An
@@ -23,7 +25,7 @@ final class KeyTable {
 
     private final SlabAllocator allocator;
     private final BlockCache blocks;
-    private final EntrySequence sequences;
+    private final SlotContents sequences;
 
     /** Has no segment while there is no key. */
     private final SegmentDirectory directory;
@@ -33,7 +35,7 @@ final class KeyTable {
 
     private long keyCount;
 
-    KeyTable(SlabAllocator allocator, BlockCache blocks, EntrySequence sequences) {
+    KeyTable(SlabAllocator allocator, BlockCache blocks, SlotContents sequences) {
         this.allocator = allocator;
         this.blocks = blocks;
         this.sequences = sequences;
@@ -127,6 +129,20 @@ final class KeyTable {
             mergeSparseSegments(directory.getFirstPosition(position));
         }
         return endPosition;
+    }
+
+    /** Writes the keys of the segment that covers {@code position}, and returns the position after that segment. */
+    long copySegmentKeys(long position, ByteWriter writer) {
+        if (keyCount == 0) {
+            return SegmentDirectory.POSITION_COUNT;
+        }
+        long address = directory.getAddress(position);
+        for (long slot = address; slot < address + segmentBytes; slot += KeySlot.BYTES) {
+            if (getTag(slot) != 0) {
+                KeySlot.writeKey(slot, writer);
+            }
+        }
+        return directory.getFirstPosition(position) + directory.getPositionCount(position);
     }
 
     private int getMaxKeysPerSegment() {

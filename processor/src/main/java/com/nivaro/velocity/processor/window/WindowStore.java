@@ -23,11 +23,18 @@ public final class WindowStore implements AutoCloseable {
     private final int columnCount;
     private final Prefetcher prefetcher = new Prefetcher();
     private final WindowTable[] tables;
+    private final AggregateTable[] otherTables;
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
     private int prefetchCount;
     private boolean isClosed;
 
     public WindowStore(List<WindowSpec> windows, long hashSeed) {
+        this(windows, List.of(), hashSeed);
+    }
+
+    /** The store also prefetches, sweeps, measures and closes {@code aggregateTables}, which have the same keys. */
+    public WindowStore(List<WindowSpec> windows, List<AggregateTable> aggregateTables, long hashSeed) {
+        otherTables = aggregateTables.toArray(AggregateTable[]::new);
         hasher = Hashing.komihash5_0(hashSeed);
         tables = new WindowTable[windows.size()];
         int firstColumn = 0;
@@ -99,6 +106,9 @@ public final class WindowStore implements AutoCloseable {
         for (WindowTable table : tables) {
             isBehind |= table.sweepSlice(logTime);
         }
+        for (AggregateTable table : otherTables) {
+            isBehind |= table.sweepSlice(logTime);
+        }
         return isBehind;
     }
 
@@ -108,6 +118,9 @@ public final class WindowStore implements AutoCloseable {
         for (WindowTable table : tables) {
             keyCount = Math.max(keyCount, table.getKeys().getKeyCount());
         }
+        for (AggregateTable table : otherTables) {
+            keyCount = Math.max(keyCount, table.trees.getKeys().getKeyCount());
+        }
         return keyCount;
     }
 
@@ -116,6 +129,9 @@ public final class WindowStore implements AutoCloseable {
         for (WindowTable table : tables) {
             allocatedBytes += table.getAllocatedBytes();
         }
+        for (AggregateTable table : otherTables) {
+            allocatedBytes += table.allocator.getAllocatedBytes();
+        }
         return allocatedBytes;
     }
 
@@ -123,6 +139,9 @@ public final class WindowStore implements AutoCloseable {
     public void close() {
         isClosed = true;
         for (WindowTable table : tables) {
+            table.close();
+        }
+        for (AggregateTable table : otherTables) {
             table.close();
         }
     }
@@ -139,15 +158,22 @@ public final class WindowStore implements AutoCloseable {
         for (WindowTable table : tables) {
             table.getKeys().prefetchSlots(prefetchHashes, prefetchCount, prefetcher);
         }
+        for (AggregateTable table : otherTables) {
+            table.trees.getKeys().prefetchSlots(prefetchHashes, prefetchCount, prefetcher);
+        }
         prefetcher.drainQueue();
         for (WindowTable table : tables) {
             table.prefetchBlocks(prefetchHashes, prefetchCount, includesSum, asOf, prefetcher);
+        }
+        for (AggregateTable table : otherTables) {
+            table.trees.prefetchBlocks(prefetchHashes, prefetchCount, prefetcher);
+            prefetcher.drainQueue();
         }
         prefetchCount = 0;
     }
 
     /** Access to freed memory would crash the process instead of throwing. */
-    private void requireOpen() {
+    public void requireOpen() {
         if (isClosed) {
             throw new IllegalStateException("the window store is closed");
         }

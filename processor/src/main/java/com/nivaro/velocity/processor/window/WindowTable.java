@@ -1,36 +1,22 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.SegmentDirectory.POSITION_COUNT;
-
 /** The state of all keys for one window length. */
 final class WindowTable implements AutoCloseable {
-    /** A key is freed at most this fraction of a window after its last event expires. */
-    private static final int SWEEP_PASSES_PER_WINDOW = 8;
-
-    private static final long MIN_SWEEP_PASS_MILLIS = 1000;
-    private static final int DETACHED_NODES_PER_SWEEP = 16;
-
     private final long windowMillis;
     private final int firstColumn;
-    private final long sweepPassMillis;
     private final SlabAllocator allocator = new SlabAllocator();
     private final BlockCache blocks = new BlockCache(allocator);
     private final EntrySequence sequences;
     private final KeyTable keys;
-
-    private long sweepPosition;
-    private long sweepLogTime;
-
-    /** The number of hash positions that are due for sweeping; at most one pass. */
-    private double duePositionCount;
+    private final TableSweeper sweeper;
 
     /** {@code firstColumn} is the index of this window's first column among those of its store. */
     WindowTable(WindowSpec window, int firstColumn) {
         this.firstColumn = firstColumn;
         windowMillis = window.windowMillis();
-        sweepPassMillis = Math.max(MIN_SWEEP_PASS_MILLIS, windowMillis / SWEEP_PASSES_PER_WINDOW);
         sequences = new EntrySequence(new EntryCodec(window), blocks);
         keys = new KeyTable(allocator, blocks, sequences);
+        sweeper = new TableSweeper(keys, sequences, blocks, windowMillis);
     }
 
     KeyTable getKeys() {
@@ -74,36 +60,13 @@ final class WindowTable implements AutoCloseable {
         }
     }
 
-    /** Frees some detached tree nodes or cached blocks, or sweeps one segment. Returns whether more work is due. */
     boolean sweepSlice(long logTime) {
-        if (logTime > sweepLogTime) {
-            double passCount = (double) (logTime - sweepLogTime) / sweepPassMillis;
-            duePositionCount = Math.min(POSITION_COUNT, duePositionCount + passCount * POSITION_COUNT);
-            sweepLogTime = logTime;
-        }
-        if (sequences.freeDetachedNodes(DETACHED_NODES_PER_SWEEP) || blocks.flushSlice()) {
-            return true;
-        }
-        if (!isSegmentDue()) {
-            return false;
-        }
-        long endPosition = keys.sweepSegment(sweepPosition, getCutoff(logTime));
-        duePositionCount -= (double) (endPosition - sweepPosition);
-        sweepPosition = endPosition % POSITION_COUNT;
-        if (sweepPosition == 0 || keys.getKeyCount() == 0) {
-            blocks.requestFlush();
-            return true;
-        }
-        return sequences.freeDetachedNodes(0) || isSegmentDue();
+        return sweeper.sweepSlice(logTime, getCutoff(logTime));
     }
 
     @Override
     public void close() {
         allocator.close();
-    }
-
-    private boolean isSegmentDue() {
-        return duePositionCount > 0 && keys.getKeyCount() > 0;
     }
 
     private long getCutoff(long asOf) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
@@ -68,8 +69,8 @@ class SchemaTest {
                         .getPrimaryKey()
                         .aggregates()
                         .getFirst()
-                        .windowMillis())
-                .isEqualTo(expectedMillis);
+                        .window())
+                .isEqualTo(new TimeWindow.Sliding(expectedMillis, 1));
     }
 
     @ParameterizedTest
@@ -97,8 +98,8 @@ class SchemaTest {
             function: count      | function: median        | 14 | unknown function 'median'
             function: count      | field: a, function: count | 14 | unknown key
             count_1d: {function: count, window: 1d} | {}   | 13 | expected 1 to 64 aggregates
-            field: amount        | field: card             | 16 | sum needs an immutable int or bool field
-            field: amount        | field: refunded         | 16 | sum needs an immutable int or bool field
+            field: amount        | field: card             | 16 | sum needs an int or bool field
+            sum, field: amount   | max, field: refunded    | 16 | max cannot depend on a mutable field
             window: 5m           | window: 5               | 16 | not a duration
             window: 5m           | window: 0s              | 16 | outside 1ms to 3660d
             window: 5m           | window: 999999999999d   | 16 | outside 1ms to 3660d

@@ -101,9 +101,14 @@ public final class ResultJson {
         return json;
     }
 
+    private static JsonGenerator writeAggregates(JsonGenerator json, Aggregates aggregates) {
+        writeMember(json, "aggregates", aggregates);
+        return aggregates.getCappedNames().isEmpty() ? json : writeMember(json, "capped", aggregates.getCappedNames());
+    }
+
     private static void writeAppend(JsonGenerator json, AppendResult result) {
         json.writeStringProperty("status", result.isDuplicate() ? "duplicate" : "applied");
-        writeMember(json, "aggregates", result.aggregates()).writeNumberProperty("as_of", result.asOf());
+        writeAggregates(json, result.aggregates()).writeNumberProperty("as_of", result.asOf());
         writePositionAndToken(json, result);
         if (result.isDuplicate()) {
             writeMember(json, "original_position", result.originalPosition());
@@ -115,7 +120,7 @@ public final class ResultJson {
     }
 
     private static void writeRead(JsonGenerator json, ReadResult result) {
-        writeMember(json, "aggregates", result.aggregates());
+        writeAggregates(json, result.aggregates());
         writeFreshness(json, result);
         if (!result.sources().isEmpty()) {
             json.writeArrayPropertyStart("sources");

@@ -1,0 +1,24 @@
+package com.nivaro.velocity.processor.schema;
+
+import java.util.Locale;
+
+/** The {@code function} of an aggregate. */
+public enum AggregateFunction {
+    COUNT,
+    SUM,
+    AVG,
+    MIN,
+    MAX,
+    COUNT_DISTINCT,
+    FIRST,
+    LAST;
+
+    /** Returns whether an event's contribution can be subtracted, which an update of a mutable field needs. */
+    public boolean isInvertible() {
+        return this == COUNT || this == SUM || this == AVG;
+    }
+
+    public String getSchemaName() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+}

@@ -1,0 +1,166 @@
+package com.nivaro.velocity.processor.window;
+
+import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+
+/**
+ * One function over one {@link TimeWindow}, for all keys of a key name. A key has entries in time order, and the
+ * first long of an entry is its time. The table shares no memory with any other. Not thread-safe.
+ *
+ * <p>An entry of a snapshot overrides whatever the events before it contributed. Replaying any subset of old events,
+ * then a {@link SnapshotCursor}'s pass interleaved with the events of that pass, therefore restores the table.
+ */
+public abstract class AggregateTable implements AutoCloseable {
+    /** More than the one entry that an event adds, so that a key with traffic sheds its expired entries. */
+    private static final int EXPIRED_ENTRIES_PER_EVENT = 2;
+
+    final TimeWindow window;
+    final SlabAllocator allocator = new SlabAllocator();
+    final BlockCache blocks = new BlockCache(allocator);
+    final TreeTable trees;
+    final SortedEntries entries;
+
+    /** The entry that is being added. */
+    final long[] entry = new long[3];
+
+    private final long[] searchKey = {0, Long.MIN_VALUE, Long.MIN_VALUE};
+    private final int entryLongs;
+
+    AggregateTable(TimeWindow window, SortedEntries.Layout layout) {
+        this.window = window;
+        entryLongs = layout.entryLongs();
+        trees = new TreeTable(layout, window, allocator, blocks, this::releaseEntry);
+        entries = trees.getEntries();
+    }
+
+    /** Adds a number, unless {@code time} has expired at {@code logTime}. Only a sum uses {@code high}. */
+    public final void addNumber(WindowKey key, long time, long low, long high, long logTime) {
+        long cutoff = window.getCutoff(logTime);
+        if (time > cutoff) {
+            entry[0] = getEntryTime(time);
+            loadNumber(low, high);
+            addEntry(key, cutoff, false);
+        }
+    }
+
+    /** Like {@link #addNumber}, for a string in the {@code text} encoding. */
+    public final void addText(WindowKey key, long time, byte[] array, int offset, int length, long logTime) {
+        long cutoff = window.getCutoff(logTime);
+        if (time > cutoff) {
+            entry[0] = getEntryTime(time);
+            loadText(array, offset, length);
+            addEntry(key, cutoff, false);
+        }
+    }
+
+    /** Consumes the entries of one {@link SnapshotCursor#writeSlice}. */
+    public final void restoreEntries(WindowKey key, ByteReader snapshot, long logTime) {
+        long cutoff = window.getCutoff(logTime);
+        while (snapshot.hasRemaining()) {
+            entry[0] = snapshot.readVarLong();
+            if (entry[0] < 0 || entry[0] > Descriptor.MAX_TIME) {
+                throw new MalformedDataException("snapshot entry has time=%d".formatted(entry[0]));
+            }
+            readValue(snapshot);
+            if (entry[0] > cutoff) {
+                addEntry(key, cutoff, true);
+            }
+        }
+    }
+
+    /**
+     * Writes a key's result at {@code asOf} to two longs of {@code results}, which are 0 for an empty window. A sum or
+     * a count is (low, high), and a selected value is (value, 1).
+     */
+    public final void loadResult(WindowKey key, long asOf, long[] results, int resultIndex) {
+        results[resultIndex] = 0;
+        results[resultIndex + 1] = 0;
+        long cutoff = window.getCutoff(asOf);
+        if (trees.tryOpenKey(key, cutoff)) {
+            computeResult(cutoff, results, resultIndex);
+            trees.closeUnchanged();
+        }
+    }
+
+    @Override
+    public final void close() {
+        allocator.close();
+    }
+
+    boolean sweepSlice(long logTime) {
+        return trees.sweepSlice(logTime, window.getCutoff(logTime));
+    }
+
+    long getEntryTime(long eventTime) {
+        return window.getBucketStart(eventTime);
+    }
+
+    /** Completes {@link #entry}. */
+    void loadNumber(long low, long high) {
+        entry[1] = low;
+        entry[2] = 0;
+    }
+
+    /** Completes {@link #entry}. */
+    void loadText(byte[] array, int offset, int length) {
+        throw new IllegalStateException(getClass().getSimpleName() + " does not accept text");
+    }
+
+    /** Combines {@link #entry} with the entries of the open key, which must have at least one afterwards. */
+    abstract void mergeEntry(WindowKey key, long cutoff, boolean isSnapshot);
+
+    /** The open key has an entry after {@code cutoff}. */
+    abstract void computeResult(long cutoff, long[] results, int resultIndex);
+
+    /** Frees what an entry that is being removed refers to. */
+    void releaseEntry(long address) {}
+
+    /** Writes the part of an entry that follows its time. */
+    void writeValue(long address, ByteWriter snapshot) {
+        for (int index = 1; index < entryLongs; index++) {
+            snapshot.writeSignedVarLong(getWord(address, index));
+        }
+    }
+
+    /** Completes {@link #entry} from the output of {@link #writeValue}. */
+    void readValue(ByteReader snapshot) {
+        for (int index = 1; index < entryLongs; index++) {
+            entry[index] = snapshot.readSignedVarLong();
+        }
+    }
+
+    /** Returns the open key's first entry at or after {@code time}, or {@link SortedEntries#NONE}. */
+    final long findFirstEntry(long time) {
+        searchKey[0] = time;
+        return entries.findCeiling(searchKey);
+    }
+
+    final long findLastEntry() {
+        return entries.findFloor(Long.MAX_VALUE);
+    }
+
+    void removeEntry(long address) {
+        entries.removeEntry(address);
+    }
+
+    void removeExpiredEntries(long cutoff) {
+        for (int count = 0; count < EXPIRED_ENTRIES_PER_EVENT; count++) {
+            long oldest = findFirstEntry(Long.MIN_VALUE);
+            if (oldest == NONE || getWord(oldest, 0) > cutoff) {
+                return;
+            }
+            removeEntry(oldest);
+        }
+    }
+
+    private void addEntry(WindowKey key, long cutoff, boolean isSnapshot) {
+        trees.openOrCreateKey(key, cutoff);
+        removeExpiredEntries(cutoff);
+        mergeEntry(key, cutoff, isSnapshot);
+        trees.closeChanged(getWord(findLastEntry(), 0));
+    }
+}

@@ -1,0 +1,123 @@
+package com.nivaro.velocity.processor.window;
+
+import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.PackedText;
+
+/**
+ * The value of the first or last event by time; among equal times, of the one that was added first or last. {@code
+ * last} keeps one entry, and {@code first} one per bucket.
+ *
+ * <p>An entry is (event time, value, 0) for a number or a text of up to 8 bytes, and otherwise (event time, handle of
+ * the text's block, its length).
+ */
+public final class FirstLastTable extends AggregateTable {
+    private final boolean isLast;
+    private final boolean isText;
+    private final ByteWriter resultText = new ByteWriter();
+    private final ByteReader textReader = new ByteReader();
+
+    /** The text of {@link #entry}. It gets its block only when the entry is stored. */
+    private final ByteReader addedText = new ByteReader();
+
+    public FirstLastTable(TimeWindow window, boolean isLast, boolean isText) {
+        super(window, new SortedEntries.Layout(isText ? 3 : 2, 1, false));
+        this.isLast = isLast;
+        this.isText = isText;
+    }
+
+    /** Returns the {@code text} of the last {@link #loadResult} that found a value. */
+    public ByteWriter getResultText() {
+        return resultText;
+    }
+
+    @Override
+    long getEntryTime(long eventTime) {
+        return eventTime;
+    }
+
+    @Override
+    void loadText(byte[] array, int offset, int length) {
+        addedText.wrap(array, offset, length);
+    }
+
+    @Override
+    void mergeEntry(WindowKey key, long cutoff, boolean isSnapshot) {
+        long time = entry[0];
+        long stored = isLast ? findLastEntry() : findEntryInBucket(window.getBucketStart(time));
+        if (stored != NONE) {
+            long storedTime = getWord(stored, 0);
+            boolean replaces = time == storedTime ? isLast || isSnapshot : isLast == (time > storedTime);
+            if (!replaces) {
+                return;
+            }
+            entries.removeEntry(stored);
+        }
+        if (isText) {
+            storeText(addedText.getArray(), addedText.getOffset(), addedText.getRemaining());
+        }
+        entries.putEntry(entry);
+    }
+
+    @Override
+    void computeResult(long cutoff, long[] results, int resultIndex) {
+        long selected = findFirstEntry(cutoff + 1);
+        results[resultIndex] = getWord(selected, 1);
+        results[resultIndex + 1] = 1;
+        if (isText) {
+            resultText.clear();
+            writeValue(selected, resultText);
+        }
+    }
+
+    @Override
+    void releaseEntry(long address) {
+        if (isText && getWord(address, 2) != 0) {
+            blocks.freeBlock(getWord(address, 1), (int) getWord(address, 2));
+        }
+    }
+
+    @Override
+    void writeValue(long address, ByteWriter writer) {
+        if (!isText) {
+            super.writeValue(address, writer);
+        } else if (getWord(address, 2) != 0) {
+            Words.writeBlock(getWord(address, 1), (int) getWord(address, 2), writer);
+        } else {
+            int start = writer.getSize();
+            PackedText.skip(
+                    textReader.wrap(writer.writeLong(getWord(address, 1)).getArray(), start, Long.BYTES));
+            writer.truncate(textReader.getOffset());
+        }
+    }
+
+    @Override
+    void readValue(ByteReader snapshot) {
+        if (!isText) {
+            super.readValue(snapshot);
+            return;
+        }
+        int offset = snapshot.getOffset();
+        PackedText.validate(snapshot);
+        int length = snapshot.getOffset() - offset;
+        if (length > SlabAllocator.MAX_BLOCK_BYTES) {
+            throw new MalformedDataException("snapshot entry has a text of length=%d".formatted(length));
+        }
+        loadText(snapshot.getArray(), offset, length);
+    }
+
+    private long findEntryInBucket(long bucketStart) {
+        long next = findFirstEntry(bucketStart);
+        return next != NONE && window.getBucketStart(getWord(next, 0)) == bucketStart ? next : NONE;
+    }
+
+    private void storeText(byte[] array, int offset, int length) {
+        boolean fitsEntry = length <= Long.BYTES;
+        entry[1] = fitsEntry ? Words.readWord(array, offset, length) : Words.createBlock(array, offset, length, blocks);
+        entry[2] = fitsEntry ? 0 : length;
+    }
+}
