@@ -3,7 +3,6 @@ package com.nivaro.velocity.server.http;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionRequest;
-import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ByteWriter;
@@ -13,13 +12,10 @@ import com.nivaro.velocity.server.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.SocketAddress;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -127,17 +123,15 @@ final class ApiHandler {
     }
 
     private CompletableFuture<?> appendBatch(String stream, RequestTarget target, ByteWriter body, Caller caller) {
-        List<CompletableFuture<RequestBodies.Append>> appends = StrictJsonReader.parseBody(
-                body, json -> RequestBodies.readBatch(json, "events", RequestBodies::readAppend));
-        AppendOptions options = getAppendOptions(target, appends.size());
-        return callForEach(appends, append -> append(stream, append, options, caller));
+        Batch<RequestBodies.Append> appends = new Batch<>(body, "events", RequestBodies::readAppend);
+        AppendOptions options = getAppendOptions(target, appends.getSize());
+        return appends.callForEach(append -> append(stream, append, options, caller));
     }
 
     private CompletableFuture<?> readKeys(String stream, RequestTarget target, ByteWriter body) {
-        List<CompletableFuture<RequestBodies.KeyRead>> reads = StrictJsonReader.parseBody(
-                body, json -> RequestBodies.readBatch(json, "keys", RequestBodies::readKeyRead));
-        ReadOptions options = target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.size());
-        return callForEach(reads, read -> {
+        Batch<RequestBodies.KeyRead> reads = new Batch<>(body, "keys", RequestBodies::readKeyRead);
+        ReadOptions options = target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.getSize());
+        return reads.callForEach(read -> {
             String eventId = read.eventId();
             return eventId == null
                     ? client.readAsync(stream, read.keyName(), read.keyValue(), options)
@@ -163,33 +157,6 @@ final class ApiHandler {
         int limit = (int) target.getLong(
                 "limit", 1, VelocityClient.MAX_OUTCOME_PAGE_SIZE, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE);
         return client.readOutcomesAsync(stream, "".equals(cursor) ? null : cursor, limit, getReadOptions(target));
-    }
-
-    /** Returns an answer or a problem for each element. An unknown stream fails the whole request. */
-    private static <T> CompletableFuture<?> callForEach(
-            List<CompletableFuture<T>> elements, Function<T, CompletableFuture<?>> operation) {
-        CompletableFuture<?>[] results = new CompletableFuture<?>[elements.size()];
-        for (int index = 0; index < results.length; index++) {
-            CompletableFuture<T> element = elements.get(index);
-            CompletableFuture<?> answer =
-                    element.isCompletedExceptionally() ? element : operation.apply(element.join());
-            results[index] = answer.handle(ApiHandler::toElementResult);
-        }
-        return CompletableFuture.allOf(results)
-                .thenApply(ignored -> Map.of(
-                        "results",
-                        Arrays.stream(results).map(CompletableFuture::join).toList()));
-    }
-
-    private static Object toElementResult(@Nullable Object answer, @Nullable Throwable failure) {
-        if (failure == null) {
-            return Objects.requireNonNull(answer);
-        }
-        if (Futures.unwrapFailure(failure) instanceof VelocityException exception
-                && exception.getCode() == ErrorCode.UNKNOWN_STREAM) {
-            throw exception;
-        }
-        return Problem.fromFailure(failure);
     }
 
     /** The default timeout grows by one millisecond per event of a batch. */

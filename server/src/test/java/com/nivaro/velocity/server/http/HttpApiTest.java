@@ -139,6 +139,16 @@ class HttpApiTest {
     }
 
     @Test
+    void appliesLargeBodyOnlyIfAllOfItIsValidJson() throws IOException {
+        String target = STREAM + "/events/batch" + LONG_TIMEOUT;
+        String start = "{'events':[7," + formatEvent("e1", "padded", "padded", 3) + " ".repeat(3 << 20);
+        writer.post(target, start + "]").requireProblem(400, "invalid_input", "not valid JSON");
+        JsonNode results = writer.post(target, start + "]}").requireOk().get("results");
+        assertThat(results.valueStream().map(result -> result.get("status").asString()))
+                .containsExactly("400", "applied");
+    }
+
+    @Test
     void appliesTheLargestBatch() throws IOException {
         String events = IntStream.range(0, 10_000)
                 .mapToObj(index -> formatEvent("e" + index, "large" + index % 50, "large", 1))

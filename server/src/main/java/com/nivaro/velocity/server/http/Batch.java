@@ -1,0 +1,81 @@
+package com.nivaro.velocity.server.http;
+
+import com.nivaro.velocity.client.Futures;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The elements of a body that is known to be valid JSON. Decoded elements can take more than ten times the size of
+ * their JSON, so those of a large body are not kept, but decoded again one at a time.
+ */
+final class Batch<T> {
+    private static final int MAX_RETAINED_BODY_BYTES = 2 << 20;
+
+    private final ByteWriter body;
+    private final String arrayName;
+    private final Function<StrictJsonReader, T> decoder;
+    private final @Nullable List<CompletableFuture<T>> elements;
+    private final int size;
+
+    /** Throws unless {@code body} is an object whose only member is the array {@code arrayName}. */
+    Batch(ByteWriter body, String arrayName, Function<StrictJsonReader, T> decoder) {
+        this.body = body;
+        this.arrayName = arrayName;
+        this.decoder = decoder;
+        if (body.getSize() <= MAX_RETAINED_BODY_BYTES) {
+            elements = mapElements(Function.identity());
+            size = elements.size();
+        } else {
+            elements = null;
+            size = mapElements(_ -> true).size();
+        }
+    }
+
+    int getSize() {
+        return size;
+    }
+
+    /** Returns an answer or a problem for each element. An unknown stream fails the whole request. */
+    CompletableFuture<?> callForEach(Function<T, CompletableFuture<?>> operation) {
+        List<CompletableFuture<Object>> results = elements == null
+                ? startCalls(mapElements(operation), Function.identity())
+                : startCalls(elements, operation);
+        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> Map.of(
+                        "results", results.stream().map(CompletableFuture::join).toList()));
+    }
+
+    private static <E> List<CompletableFuture<Object>> startCalls(
+            List<CompletableFuture<E>> inputs, Function<E, CompletableFuture<?>> operation) {
+        List<CompletableFuture<Object>> results = new ArrayList<>(inputs.size());
+        for (CompletableFuture<E> input : inputs) {
+            CompletableFuture<?> answer = input.isCompletedExceptionally() ? input : operation.apply(input.join());
+            results.add(answer.handle(Batch::toElementResult));
+        }
+        return results;
+    }
+
+    private <R> List<CompletableFuture<R>> mapElements(Function<T, R> mapper) {
+        return StrictJsonReader.parseBody(
+                body, json -> RequestBodies.readBatch(json, arrayName, decoder.andThen(mapper)));
+    }
+
+    private static Object toElementResult(@Nullable Object answer, @Nullable Throwable failure) {
+        if (failure == null) {
+            return Objects.requireNonNull(answer);
+        }
+        if (Futures.unwrapFailure(failure) instanceof VelocityException exception
+                && exception.getCode() == ErrorCode.UNKNOWN_STREAM) {
+            throw exception;
+        }
+        return Problem.fromFailure(failure);
+    }
+}
