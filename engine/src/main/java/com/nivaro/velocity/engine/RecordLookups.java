@@ -17,9 +17,14 @@ final class RecordLookups {
 
     private static final int MAX_RUNNING_BATCHES = 8;
 
+    /** This many writes are looked up together, so that their cache misses overlap. */
+    private static final int PREFETCH_COUNT = 32;
+
     private final PartitionState state;
     private final PartitionStorage storage;
     private final Set<PendingWrite> runningWrites = new LinkedHashSet<>();
+    private final List<PendingWrite> latchedWrites = new ArrayList<>();
+    private final List<byte[]> latchedKeys = new ArrayList<>();
     private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
     private List<PendingWrite> queuedWrites = new ArrayList<>();
     private int runningBatchCount;
@@ -30,24 +35,13 @@ final class RecordLookups {
         this.storage = storage;
     }
 
-    /**
-     * A record that is in no generation now is either in storage or absent: a generation is freed only after its
-     * checkpoint is installed, and the latch keeps the record unchanged.
-     */
     void addWrite(PendingWrite write) {
-        boolean needsStorage = false;
-        for (int index = 0; index < write.keys.length; index++) {
-            byte[] key = write.keys[index].bytes;
-            write.stored[index] = state.findRecentRecord(key);
-            needsStorage |= write.stored[index] == null && storage.mayContainRecord(key);
+        latchedWrites.add(write);
+        for (RecordKey key : write.keys) {
+            latchedKeys.add(key.bytes);
         }
-        if (!needsStorage) {
-            completed.add(write);
-        } else if (write.expectsRecord) {
-            // Read apart from the others, so that no authorization waits for a months-old charge.
-            readRecords(List.of(write), () -> {});
-        } else {
-            queuedWrites.add(write);
+        if (latchedWrites.size() == PREFETCH_COUNT) {
+            lookUpLatchedWrites();
         }
     }
 
@@ -69,17 +63,53 @@ final class RecordLookups {
     /** Returns the next write whose records are all known, or null. */
     @Nullable
     PendingWrite pollCompleted() {
+        if (completed.isEmpty() && !latchedWrites.isEmpty()) {
+            lookUpLatchedWrites();
+        }
         return completed.poll();
     }
 
+    /** Returns whether {@link #pollCompleted} has work to do. */
     boolean hasCompleted() {
-        return !completed.isEmpty();
+        return !completed.isEmpty() || !latchedWrites.isEmpty();
     }
 
     void forEachWrite(Consumer<PendingWrite> action) {
         completed.forEach(action);
+        latchedWrites.forEach(action);
         runningWrites.forEach(action);
         queuedWrites.forEach(action);
+    }
+
+    private void lookUpLatchedWrites() {
+        state.prefetchRecentRecords(latchedKeys);
+        storage.prefetchRecordFilter(latchedKeys);
+        for (PendingWrite write : latchedWrites) {
+            lookUpInMemory(write);
+        }
+        latchedWrites.clear();
+        latchedKeys.clear();
+    }
+
+    /**
+     * A record that is in no generation now is either in storage or absent: a generation is freed only after its
+     * checkpoint is installed, and the latch keeps the record unchanged.
+     */
+    private void lookUpInMemory(PendingWrite write) {
+        boolean needsStorage = false;
+        for (int index = 0; index < write.keys.length; index++) {
+            byte[] key = write.keys[index].bytes;
+            write.stored[index] = state.findRecentRecord(key);
+            needsStorage |= write.stored[index] == null && storage.mayContainRecord(key);
+        }
+        if (!needsStorage) {
+            completed.add(write);
+        } else if (write.expectsRecord) {
+            // Read apart from the others, so that no authorization waits for a months-old charge.
+            readRecords(List.of(write), () -> {});
+        } else {
+            queuedWrites.add(write);
+        }
     }
 
     private void readRecords(List<PendingWrite> batch, Runnable callback) {

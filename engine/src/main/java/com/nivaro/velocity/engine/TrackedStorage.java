@@ -33,6 +33,11 @@ final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
+    public void prefetchRecordFilter(List<byte[]> keys) {
+        storage.prefetchRecordFilter(keys);
+    }
+
+    @Override
     public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
         storage.readRecords(keys, trackWork(callback));
     }

@@ -81,6 +81,11 @@ public final class PartitionState implements AutoCloseable {
         return components.records().findRecord(key);
     }
 
+    /** Overlaps the cache misses of later calls to {@link #findRecentRecord}. */
+    public void prefetchRecentRecords(List<byte[]> keys) {
+        components.records().prefetchRecords(keys);
+    }
+
     /** Applies the committed entry that fills {@code payload} from {@code offset}. Each command takes one offset. */
     public void applyEntry(long epoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
         applier.applyEntry(epoch, payload, offset, sink);

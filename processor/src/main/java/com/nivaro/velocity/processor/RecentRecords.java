@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.record.RecordGeneration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The records that no completed checkpoint holds: the active generation, and the frozen one that is being written. */
@@ -31,6 +32,13 @@ final class RecentRecords implements AutoCloseable {
     byte @Nullable [] findRecord(byte[] key) {
         byte[] value = active.get(key);
         return value != null || frozen == null ? value : frozen.get(key);
+    }
+
+    void prefetchRecords(List<byte[]> keys) {
+        active.prefetchKeys(keys);
+        if (frozen != null) {
+            frozen.prefetchKeys(keys);
+        }
     }
 
     RecordGeneration freezeGeneration() {

@@ -9,7 +9,8 @@ import java.lang.foreign.MemorySegment;
  * the caller guarantees that each address is inside a live {@link NativeMemory} block.
  */
 public final class RawMemory {
-    private static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+    /** Being a constant, this segment makes an access as cheap as a plain load or store. */
+    public static final MemorySegment ADDRESS_SPACE = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private RawMemory() {}
 

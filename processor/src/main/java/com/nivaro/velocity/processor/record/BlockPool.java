@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.record;
 
+import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
+
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -14,9 +16,6 @@ import java.util.SequencedSet;
  */
 final class BlockPool {
     static final int BLOCK_BYTES = NativeMemory.HUGE_PAGE_BYTES / Long.SIZE;
-
-    /** The whole address space. Being a constant, it makes an access as cheap as a plain load or store. */
-    static final MemorySegment MEMORY = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
 
     private static final Map<Long, Page> PAGES_BY_ADDRESS = new HashMap<>();
     private static final SequencedSet<Page> PAGES_WITH_FREE_BLOCKS = new LinkedHashSet<>();
@@ -39,7 +38,7 @@ final class BlockPool {
         if (byteCount == BLOCK_BYTES) {
             releasePooledBlock(address);
         } else {
-            NativeMemory.free(MEMORY.asSlice(address, byteCount));
+            NativeMemory.free(ADDRESS_SPACE.asSlice(address, byteCount));
         }
     }
 

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.record;
 
+import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
 import static com.nivaro.velocity.processor.record.BlockPool.BLOCK_BYTES;
-import static com.nivaro.velocity.processor.record.BlockPool.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_CHAR;
 import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
@@ -38,10 +38,11 @@ final class RecordArena {
         int blockIndex = blockCount - 1;
         int offset = blockUsedBytes[blockIndex];
         long address = blockAddresses[blockIndex] + offset;
-        MEMORY.set(JAVA_CHAR, address, (char) keyLength);
-        MEMORY.set(JAVA_INT_UNALIGNED, address + Character.BYTES, valueLength);
-        MemorySegment.copy(key, keyOffset, MEMORY, JAVA_BYTE, address + HEADER_BYTES, keyLength);
-        MemorySegment.copy(value, valueOffset, MEMORY, JAVA_BYTE, address + HEADER_BYTES + keyLength, valueLength);
+        ADDRESS_SPACE.set(JAVA_CHAR, address, (char) keyLength);
+        ADDRESS_SPACE.set(JAVA_INT_UNALIGNED, address + Character.BYTES, valueLength);
+        MemorySegment.copy(key, keyOffset, ADDRESS_SPACE, JAVA_BYTE, address + HEADER_BYTES, keyLength);
+        MemorySegment.copy(
+                value, valueOffset, ADDRESS_SPACE, JAVA_BYTE, address + HEADER_BYTES + keyLength, valueLength);
         blockUsedBytes[blockIndex] = offset + recordBytes;
         remainingBytes -= recordBytes;
         recordCount++;
@@ -74,7 +75,7 @@ final class RecordArena {
         long address = getAddress(reference);
         long start = getKeyAddress(address);
         return MemorySegment.mismatch(
-                        MEMORY, start, start + getKeyLength(address), MemorySegment.ofArray(key), 0, key.length)
+                        ADDRESS_SPACE, start, start + getKeyLength(address), MemorySegment.ofArray(key), 0, key.length)
                 < 0;
     }
 
@@ -97,11 +98,11 @@ final class RecordArena {
     }
 
     static int getKeyLength(long address) {
-        return MEMORY.get(JAVA_CHAR, address);
+        return ADDRESS_SPACE.get(JAVA_CHAR, address);
     }
 
     static int getValueLength(long address) {
-        return MEMORY.get(JAVA_INT_UNALIGNED, address + Character.BYTES);
+        return ADDRESS_SPACE.get(JAVA_INT_UNALIGNED, address + Character.BYTES);
     }
 
     static long getKeyAddress(long address) {
@@ -141,7 +142,7 @@ final class RecordArena {
 
     private static byte[] copyBytes(long address, int length) {
         byte[] bytes = new byte[length];
-        MemorySegment.copy(MEMORY, JAVA_BYTE, address, bytes, 0, length);
+        MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, bytes, 0, length);
         return bytes;
     }
 }

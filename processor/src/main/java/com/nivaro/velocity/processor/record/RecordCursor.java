@@ -1,6 +1,6 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.record.BlockPool.MEMORY;
+import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 
 /**
@@ -56,7 +56,8 @@ public final class RecordCursor {
         for (int i = nextIndex; i < Math.min(references.length, nextIndex + PREFETCH_COUNT); i++) {
             long address = arena.getAddress(references[i]);
             // The last byte is usually in a second cache line.
-            sink += MEMORY.get(JAVA_BYTE, RecordArena.getValueAddress(address) + RecordArena.getValueLength(address));
+            sink += ADDRESS_SPACE.get(
+                    JAVA_BYTE, RecordArena.getValueAddress(address) + RecordArena.getValueLength(address));
         }
         prefetchSink = sink;
     }

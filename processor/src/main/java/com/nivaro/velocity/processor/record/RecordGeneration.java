@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.record;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,16 @@ public final class RecordGeneration implements AutoCloseable {
         requireOpen();
         long entry = index.findEntry(hashKey(key, 0, key.length), key);
         return entry == RecordIndex.NO_ENTRY ? null : arena.copyValue((int) entry);
+    }
+
+    /** Overlaps the cache misses of later calls to {@link #get}. */
+    public void prefetchKeys(List<byte[]> keys) {
+        requireOpen();
+        int[] hashes = new int[keys.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = hashKey(keys.get(i), 0, keys.get(i).length);
+        }
+        index.prefetchHashes(hashes);
     }
 
     /** Returns the number of distinct keys. It costs up to 31 lookups. */

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.record;
 
+import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
 import static com.nivaro.velocity.processor.record.BlockPool.BLOCK_BYTES;
-import static com.nivaro.velocity.processor.record.BlockPool.MEMORY;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
 import java.util.Arrays;
@@ -42,15 +42,15 @@ final class RecordIndex {
 
         Table(int prefixBits) {
             this.prefixBits = prefixBits;
-            MEMORY.asSlice(address, BLOCK_BYTES).fill((byte) 0);
+            ADDRESS_SPACE.asSlice(address, BLOCK_BYTES).fill((byte) 0);
         }
 
         long getEntry(int slot) {
-            return MEMORY.get(JAVA_LONG, getSlotAddress(slot));
+            return ADDRESS_SPACE.get(JAVA_LONG, getSlotAddress(slot));
         }
 
         void setEntry(int slot, long entry) {
-            MEMORY.set(JAVA_LONG, getSlotAddress(slot), entry);
+            ADDRESS_SPACE.set(JAVA_LONG, getSlotAddress(slot), entry);
         }
 
         private long getSlotAddress(int slot) {
@@ -73,6 +73,16 @@ final class RecordIndex {
     /** Returns the newest entry for {@code key}, whose low 32 bits are the record reference, or {@link #NO_ENTRY}. */
     long findEntry(int hash, byte[] key) {
         return findEntry(hash, key, queueSize);
+    }
+
+    void prefetchHashes(int[] hashes) {
+        if (tableCount > 0) {
+            long sink = 0;
+            for (int hash : hashes) {
+                sink += getTable(hash).getEntry(hash);
+            }
+            prefetchSink = sink;
+        }
     }
 
     int countDistinctKeys() {

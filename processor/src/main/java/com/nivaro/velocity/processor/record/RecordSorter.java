@@ -1,6 +1,6 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.record.BlockPool.MEMORY;
+import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
 
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
@@ -69,7 +69,7 @@ final class RecordSorter {
             long address = arena.getAddress(references[i]);
             int remainingBytes = Math.min(RecordArena.getKeyLength(address) - keyOffset, Long.BYTES);
             long keyMask = ~(-1L >>> (Byte.SIZE * Math.min(remainingBytes, PREFIX_KEY_BYTES)));
-            long keyBytes = MEMORY.get(BIG_ENDIAN_LONG, RecordArena.getKeyAddress(address) + keyOffset);
+            long keyBytes = ADDRESS_SPACE.get(BIG_ENDIAN_LONG, RecordArena.getKeyAddress(address) + keyOffset);
             prefixes[i] = (keyBytes & keyMask) | remainingBytes;
         }
         unsortedRanges.push(new Range(start, end, keyOffset));

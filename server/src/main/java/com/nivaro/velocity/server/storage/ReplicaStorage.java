@@ -50,6 +50,11 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
+    public void prefetchRecordFilter(List<byte[]> keys) {
+        stored.store().prefetchFilter(keys);
+    }
+
+    @Override
     public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
         threads.submitTask(threads.lookupPool, () -> {
             List<byte @Nullable []> values = stored.store().readRecords(keys);

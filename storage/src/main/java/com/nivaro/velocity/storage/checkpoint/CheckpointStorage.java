@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.wal.DirectFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,7 +35,8 @@ public final class CheckpointStorage implements AutoCloseable {
     public CheckpointStorage(Path directory, CheckpointOptions options) throws IOException {
         this.directory = Files.createDirectories(directory.toAbsolutePath());
         Directories.syncDirectory(this.directory.resolve(".."));
-        rocksResources = new RocksResources(options);
+        RocksLibrary.loadLibrary();
+        rocksResources = new RocksResources(options, DirectFiles.supportsDirectIo(this.directory));
         writePacer = new Pacer(options.writeBytesPerSecond());
         transferPacer = new Pacer(options.transferBytesPerSecond());
     }

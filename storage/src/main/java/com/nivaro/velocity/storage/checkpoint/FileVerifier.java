@@ -3,21 +3,17 @@ package com.nivaro.velocity.storage.checkpoint;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.rocksdb.Options;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /** Checks the checksums inside one file of a checkpoint, without opening its store. */
 final class FileVerifier {
-    static {
-        RocksDB.loadLibrary();
-    }
-
     private FileVerifier() {}
 
     /** Reads {@code path} in full. {@code name} is its name within the checkpoint, which gives its format. */
     static void verifyFile(Path path, String name) throws IOException {
         if (name.endsWith(".sst")) {
+            RocksLibrary.loadLibrary();
             try (var options = new Options();
                     var reader = new SstFileReader(options)) {
                 reader.open(path.toString());

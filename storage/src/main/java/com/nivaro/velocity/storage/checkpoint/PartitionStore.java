@@ -102,7 +102,7 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /**
-     * Returns false only if no checkpoint has stored {@code key}; about 1% of absent keys return true. Does not block
+     * Returns false only if no checkpoint has stored {@code key}; about 0.1% of absent keys return true. Does not block
      * or read the disk, so a shard thread may call it.
      */
     public boolean mayContain(byte[] key) {
@@ -113,6 +113,19 @@ public final class PartitionStore implements AutoCloseable {
             return store == null || store.mayContain(key);
         } finally {
             storeLock.readLock().unlock();
+        }
+    }
+
+    /** Overlaps the cache misses of later calls to {@link #mayContain}. Does not block. */
+    public void prefetchFilter(List<byte[]> keys) {
+        if (storeLock.readLock().tryLock()) {
+            try {
+                if (store != null) {
+                    store.prefetchFilter(keys);
+                }
+            } finally {
+                storeLock.readLock().unlock();
+            }
         }
     }
 

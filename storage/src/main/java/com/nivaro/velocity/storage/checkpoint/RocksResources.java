@@ -15,7 +15,6 @@ import org.rocksdb.Options;
 import org.rocksdb.Priority;
 import org.rocksdb.RateLimiter;
 import org.rocksdb.RateLimiterMode;
-import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileManager;
 
@@ -32,10 +31,6 @@ final class RocksResources implements AutoCloseable {
     private static final long COMPACTION_READ_BYTES = 256 << 10;
     private static final int NEVER = 1 << 30;
 
-    static {
-        RocksDB.loadLibrary();
-    }
-
     private final Cache blockCache;
     private final RateLimiter rateLimiter;
     private final SstFileManager fileManager;
@@ -48,7 +43,8 @@ final class RocksResources implements AutoCloseable {
             .setMaxSizeAmplificationPercent(NEVER);
     private final Options options;
 
-    RocksResources(CheckpointOptions settings) throws IOException {
+    /** Call {@link RocksLibrary#loadLibrary} first. */
+    RocksResources(CheckpointOptions settings, boolean usesDirectIo) throws IOException {
         try {
             // Deleting a large file at once delays the WAL's fsync, so obsolete files shrink in paced steps.
             fileManager = new SstFileManager(
@@ -79,6 +75,9 @@ final class RocksResources implements AutoCloseable {
                 .setTtl(0)
                 .setPeriodicCompactionSeconds(0)
                 .setRateLimiter(rateLimiter)
+                // Through the page cache, compaction delays the WAL's fsync by tens of milliseconds.
+                .setUseDirectReads(usesDirectIo)
+                .setUseDirectIoForFlushAndCompaction(usesDirectIo)
                 .setCompactionReadaheadSize(COMPACTION_READ_BYTES)
                 .setSstFileManager(fileManager)
                 .setBytesPerSync(BYTES_PER_SYNC)

@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -63,10 +62,18 @@ final class StoreDirectory implements AutoCloseable {
         return keyFilter.mayContain(KeyFilter.hashKey(key));
     }
 
-    List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
+    /** Returns the filter's hash of each key. */
+    long[] prefetchFilter(List<byte[]> keys) {
         long[] hashes = new long[keys.size()];
-        Arrays.setAll(hashes, i -> KeyFilter.hashKey(keys.get(i)));
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = KeyFilter.hashKey(keys.get(i));
+        }
         keyFilter.prefetchHashes(hashes);
+        return hashes;
+    }
+
+    List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
+        long[] hashes = prefetchFilter(keys);
         List<byte @Nullable []> values = new ArrayList<>(hashes.length);
         for (int i = 0; i < hashes.length; i++) {
             values.add(keyFilter.mayContain(hashes[i]) ? database.readRecord(keys.get(i)) : null);

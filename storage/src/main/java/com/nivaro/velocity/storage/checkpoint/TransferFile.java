@@ -4,11 +4,17 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.storage.wal.DirectFiles;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -47,7 +53,8 @@ record TransferFile(String name, long byteCount) {
 
     /** Offers the hash of each block of {@code path} until the receiver lacks one, and then sends the rest. */
     void sendContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
-        try (var content = new RandomAccessFile(path.toFile(), "r")) {
+        // The kernel's read-ahead for a cached file can be megabytes per request, which delays the WAL's fsync.
+        try (FileChannel content = DirectFiles.openDirect(path, StandardOpenOption.READ)) {
             boolean isPresent = true;
             for (long offset = 0; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
                 byte[] block = readBlock(content, offset);
@@ -91,7 +98,7 @@ record TransferFile(String name, long byteCount) {
         while (isPresent && offset < byteCount) {
             long hash = new ByteReader(stream.receiveMessage()).readLong();
             long end = offset + getBlockBytes(offset);
-            isPresent = end <= content.length() && hash == hashBlock(readBlock(content, offset));
+            isPresent = end <= content.length() && hash == hashBlock(readBlock(content.getChannel(), offset));
             stream.sendBoolean(isPresent);
             offset = isPresent ? end : offset;
         }
@@ -102,11 +109,14 @@ record TransferFile(String name, long byteCount) {
         return (int) Math.min(TransferStream.BLOCK_BYTES, byteCount - offset);
     }
 
-    private byte[] readBlock(RandomAccessFile content, long offset) throws IOException {
-        byte[] block = new byte[getBlockBytes(offset)];
-        content.seek(offset);
-        content.readFully(block);
-        return block;
+    /** Requests a whole block even at the end of the file, because direct I/O needs an aligned length. */
+    private byte[] readBlock(FileChannel content, long offset) throws IOException {
+        byte[] block = new byte[TransferStream.BLOCK_BYTES];
+        int length = getBlockBytes(offset);
+        if (content.read(ByteBuffer.wrap(block), offset) < length) {
+            throw new EOFException("%s is shorter than byteCount=%d".formatted(name, byteCount));
+        }
+        return length == block.length ? block : Arrays.copyOf(block, length);
     }
 
     /** Identifies a block well enough to skip it; the CRC that protects a message would not. */

@@ -11,6 +11,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** File access that bypasses the page cache where the file system permits it. */
 public final class DirectFiles {
@@ -22,16 +23,18 @@ public final class DirectFiles {
     private DirectFiles() {}
 
     /** Opens {@code path} with {@code O_DIRECT}, or without it on a file system that refuses it. */
-    static FileChannel openDirect(Path path, OpenOption... options) throws IOException {
-        Set<OpenOption> directOptions = new HashSet<>(List.of(options));
-        directOptions.add(DIRECT);
-        try {
-            if (BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0) {
-                return FileChannel.open(path, directOptions);
-            }
-            return FileChannel.open(path, options);
-        } catch (IOException | UnsupportedOperationException exception) {
-            return FileChannel.open(path, options);
+    public static FileChannel openDirect(Path path, OpenOption... options) throws IOException {
+        FileChannel channel = tryOpenDirect(path, options);
+        return channel == null ? FileChannel.open(path, options) : channel;
+    }
+
+    /** Returns whether the files of {@code directory} can be opened with {@code O_DIRECT}. */
+    public static boolean supportsDirectIo(Path directory) throws IOException {
+        Path probe = directory.resolve("direct-io-probe");
+        try (FileChannel channel = tryOpenDirect(Files.write(probe, new byte[0]), StandardOpenOption.READ)) {
+            return channel != null;
+        } finally {
+            Files.deleteIfExists(probe);
         }
     }
 
@@ -55,6 +58,17 @@ public final class DirectFiles {
     public static void syncPath(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
             channel.force(true);
+        }
+    }
+
+    private static @Nullable FileChannel tryOpenDirect(Path path, OpenOption... options) {
+        Set<OpenOption> directOptions = new HashSet<>(List.of(options));
+        directOptions.add(DIRECT);
+        try {
+            boolean isAligned = BLOCK_BYTES % Files.getFileStore(path).getBlockSize() == 0;
+            return isAligned ? FileChannel.open(path, directOptions) : null;
+        } catch (IOException | UnsupportedOperationException exception) {
+            return null;
         }
     }
 

@@ -1,0 +1,23 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+
+/** Loads RocksDB's native library. */
+final class RocksLibrary {
+    private RocksLibrary() {}
+
+    /** Deletes the extracted library at once. RocksDB would do so at exit, which leaks 17 MB for each killed process. */
+    static synchronized void loadLibrary() throws IOException {
+        Path directory = Files.createTempDirectory("velocity-rocksdb-");
+        try {
+            NativeLibraryLoader.getInstance().loadLibrary(directory.toString());
+            RocksDB.loadLibrary();
+        } finally {
+            Directories.deleteRecursively(directory);
+        }
+    }
+}
