@@ -29,20 +29,18 @@ abstract class ClientCommand implements Callable<Integer> {
                             .build()
                             .writeValueAsString(JsonMapper.shared().readTree(json)));
         }
+
+        void printResult(boolean isJson) {
+            System.out.print(isJson ? json + "\n" : text);
+        }
     }
 
     abstract Output sendRequests(VelocityClient client);
 
     @Override
     public final Integer call() {
-        try (VelocityClient client = VelocityClient.builder()
-                .servers(cluster.getServers())
-                .tls(cluster.createClientTls())
-                .credential(cluster.createCredential())
-                .timeout(timeout)
-                .connect()) {
-            Output output = sendRequests(client);
-            System.out.print(cluster.isJson() ? output.json() + "\n" : output.text());
+        try (VelocityClient client = cluster.connectClient(timeout)) {
+            sendRequests(client).printResult(cluster.isJson());
         }
         return ExitCode.OK;
     }

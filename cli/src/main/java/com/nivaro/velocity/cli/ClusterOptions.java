@@ -2,8 +2,10 @@ package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import org.jspecify.annotations.Nullable;
@@ -65,6 +67,15 @@ final class ClusterOptions {
         return directory == null
                 ? Thread.ofPlatform().name("client-", 0).daemon().factory()
                 : new LocalCluster(directory).getThreadFactory(zone);
+    }
+
+    VelocityClient connectClient(Duration timeout) {
+        return VelocityClient.builder()
+                .servers(getServers())
+                .tls(createClientTls())
+                .credential(createCredential())
+                .timeout(timeout)
+                .connect();
     }
 
     boolean isJson() {

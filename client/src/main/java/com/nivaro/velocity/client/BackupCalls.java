@@ -8,9 +8,11 @@ import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** The requests of {@code velocity backup} and {@code velocity restore accept}. */
 final class BackupCalls {
@@ -53,10 +55,24 @@ final class BackupCalls {
         }
         return Futures.whenAllDone(
                 answers,
-                () -> answers.stream()
-                        .map(Futures::getResult)
-                        .filter(lostSinceMillis -> lostSinceMillis > 0)
-                        .min(Long::compare)
-                        .map(Instant::ofEpochMilli));
+                () -> findLostSince(answers.stream().map(Futures::getResult).toList()));
+    }
+
+    /** A partition reports 0 unless it was restored. */
+    private static Optional<Instant> findLostSince(List<Long> millisByPartition) {
+        List<Integer> emptyPartitions = IntStream.range(0, millisByPartition.size())
+                .filter(partition -> millisByPartition.get(partition) == 0)
+                .boxed()
+                .toList();
+        if (emptyPartitions.size() == millisByPartition.size()) {
+            return Optional.empty();
+        }
+        if (!emptyPartitions.isEmpty()) {
+            throw new VelocityException(
+                    ErrorCode.RESTORE_NOT_ACCEPTED,
+                    "partitions %s started empty, because none of their nodes was restored; restore every node again"
+                            .formatted(emptyPartitions));
+        }
+        return Optional.of(Instant.ofEpochMilli(Collections.min(millisByPartition)));
     }
 }

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.WindowChunkTarget;
 import com.nivaro.velocity.server.network.HelloTarget;
 import com.nivaro.velocity.simulator.cluster.ClientRequestTarget;
 import com.nivaro.velocity.simulator.cluster.PeerFrameTarget;
+import com.nivaro.velocity.storage.checkpoint.BackupCatalogTarget;
 import com.nivaro.velocity.storage.checkpoint.CheckpointTransferTarget;
 import com.nivaro.velocity.storage.checkpoint.ManifestTarget;
 import com.nivaro.velocity.storage.wal.WalRecoveryTarget;
@@ -22,6 +23,7 @@ import java.util.List;
 /** The list of targets, and the entry points that Jazzer calls. */
 public final class FuzzTargets {
     static final List<String> NAMES = List.of(
+            "BackupCatalog",
             "CheckpointMetadata",
             "CheckpointTransfer",
             "ClientRequest",
@@ -57,6 +59,7 @@ public final class FuzzTargets {
 
     static FuzzTarget createTarget(String name, Path directory) throws IOException {
         return switch (name) {
+            case "BackupCatalog" -> new BackupCatalogTarget();
             case "CheckpointMetadata" -> new CheckpointMetadataTarget();
             case "CheckpointTransfer" -> new CheckpointTransferTarget(directory);
             case "ClientRequest" -> new ClientRequestTarget();

@@ -61,7 +61,7 @@ final class RestoreGuard {
     void requireAcceptance() {
         String problem = findProblem();
         if (problem != null) {
-            throw new VelocityException(ErrorCode.INVALID_INPUT, problem);
+            throw new VelocityException(ErrorCode.RESTORE_NOT_ACCEPTED, problem);
         }
     }
 

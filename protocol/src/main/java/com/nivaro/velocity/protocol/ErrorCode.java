@@ -25,7 +25,10 @@ public enum ErrorCode {
     /** The credential is missing, unknown or revoked. */
     UNAUTHENTICATED(30, 401, false),
     /** The credential lacks a role. */
-    FORBIDDEN(31, 403, false);
+    FORBIDDEN(31, 403, false),
+
+    /** The cluster was restored from a backup, and no operator has accepted the lost interval yet. */
+    RESTORE_NOT_ACCEPTED(40, 409, false);
 
     private final int wireCode;
     private final int httpStatus;

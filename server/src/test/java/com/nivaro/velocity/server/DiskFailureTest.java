@@ -31,7 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Disks that fill up, fail or hold wrong bytes. A test is skipped where its tool is missing or not permitted. */
-final class DiskFailureTest {
+public final class DiskFailureTest {
     private static final String STREAM = "transactions";
     private static final AppendOptions SHORT_TIMEOUT = AppendOptions.DEFAULTS.withTimeout(Duration.ofMillis(500));
 
@@ -162,7 +162,7 @@ final class DiskFailureTest {
                 .start();
     }
 
-    private static boolean runProgram(String... command) throws InterruptedException {
+    public static boolean runProgram(String... command) throws InterruptedException {
         try {
             return new ProcessBuilder(command).start().waitFor() == 0;
         } catch (IOException notInstalled) {

@@ -36,12 +36,17 @@ public final class InProcessCluster implements AutoCloseable {
     private static final int MAX_PORT = 32_000;
 
     private final Path directory;
-    private final UUID clusterId = UUID.randomUUID();
+    private final UUID clusterId;
     private final List<Integer> ports = findFreePorts(2 * NODE_IDS.size());
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
 
     /** Writes the configuration files, but starts no node. {@code extraSettings} is appended to each file. */
     public InProcessCluster(Path directory, String extraSettings) throws IOException {
+        this(directory, extraSettings, UUID.randomUUID());
+    }
+
+    public InProcessCluster(Path directory, String extraSettings, UUID clusterId) throws IOException {
+        this.clusterId = clusterId;
         this.directory = directory;
         Files.copy(Path.of("../examples/payments.yaml"), directory.resolve("schema.yaml"));
         Files.writeString(directory.resolve("secret"), UUID.randomUUID().toString());

@@ -70,8 +70,6 @@ public final class BackupReceiver {
             return new Result(settings, receiveFiles(stream, directory, offers));
         } catch (MalformedDataException cause) {
             throw new IOException("malformed backup transfer: " + cause.getMessage(), cause);
-        } catch (IOException failure) {
-            throw DiskFullException.isDiskFull(failure) ? new DiskFullException(failure) : failure;
         }
     }
 

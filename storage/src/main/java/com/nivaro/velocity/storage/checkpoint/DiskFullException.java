@@ -11,7 +11,7 @@ public final class DiskFullException extends IOException {
     }
 
     /** Java and RocksDB expose ENOSPC and EDQUOT only as the C library's message. */
-    static boolean isDiskFull(IOException failure) {
+    public static boolean isDiskFull(IOException failure) {
         String message = String.valueOf(failure.getMessage());
         return message.contains("No space left on device") || message.contains("Disk quota exceeded");
     }

@@ -31,7 +31,7 @@ record ClusterFiles(Path directory) {
             .enable(MapperFeature.INFER_RECORD_GETTERS_FROM_COMPONENTS_ONLY)
             .enable(SerializationFeature.INDENT_OUTPUT)
             .build();
-    private static final String SCHEMA_FILE_NAME = "schema.yaml";
+    static final String SCHEMA_FILE_NAME = "schema.yaml";
 
     boolean hasState() {
         return Files.exists(getStateFile());

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +71,25 @@ public final class LocalCluster {
             }
         });
         waitUntilServing();
+    }
+
+    /**
+     * Creates the cluster in an empty directory, passes each node's configuration file to {@code nodeRestorer}, and
+     * starts it. If a node cannot be restored, the directory is deleted.
+     */
+    public void restoreCluster(ClusterSettings settings, RestoredCluster restored, Consumer<Path> nodeRestorer) {
+        ClusterState state = ClusterState.createState(files.directory(), restored.createPlan(settings), null);
+        restored.installFiles(files, settings);
+        try {
+            state.nodes().forEach(node -> files.writeNodeConfig(state, node));
+            state.nodes().forEach(node -> nodeRestorer.accept(node.getConfigFile()));
+        } catch (RuntimeException failure) {
+            Directories.deleteTree(files.directory());
+            throw failure;
+        }
+        // Written last, so that the nodes of an interrupted restore cannot be started.
+        files.writeState(state);
+        startCluster(ClusterSettings.DEFAULTS);
     }
 
     /** Stops the nodes and the zone lab, and keeps the data. */

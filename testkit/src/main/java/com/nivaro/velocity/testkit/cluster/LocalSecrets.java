@@ -35,6 +35,10 @@ public record LocalSecrets(Path clusterDirectory) {
         }
     }
 
+    void copySecret(Path source) throws IOException {
+        writeLine(getSecretFile(), Files.readString(source).strip());
+    }
+
     void createCredentialsIfAbsent() {
         if (!Files.exists(getCredentialsFile())) {
             String secret = Credential.generate().getSecret();
