@@ -6,6 +6,8 @@ rate: 250000                   # authorizations per second, bursts included, wit
 ramp_up: 5s                    # the rate stays low, then rises, while the JIT compiles; not measured
 warmup: 3s                     # at the full rate; not measured. 5m fills the window first
 duration: 60s                  # measured
+surge_duration: 0s             # whole seconds at the start of the measurement,
+surge_factor: 2                # in which the rate is multiplied by this
 
 connection_count: 64           # rounded up, so that every zone has the same number of clients
 senders_per_zone: 1            # threads

@@ -21,7 +21,9 @@ final class AcknowledgedCharges {
     AcknowledgedCharges(Workload workload, int senderCount) {
         this.senderCount = senderCount;
         double senderRate = workload.rate() / senderCount;
-        double expectedCount = senderRate * (double) workload.getEndNanos() / 1e9;
+        double surgeExtraSeconds =
+                (workload.surgeFactor() - 1) * (double) workload.surgeDuration().toSeconds();
+        double expectedCount = senderRate * ((double) workload.getEndNanos() / 1e9 + surgeExtraSeconds);
         bits = new AtomicLongArray((int) (expectedCount * 1.1 / Long.SIZE) + 16);
         latestCharges = new AtomicReferenceArray<>(Integer.highestOneBit((int) (senderRate / 1000) + 1));
     }

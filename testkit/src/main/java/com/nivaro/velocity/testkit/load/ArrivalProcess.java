@@ -40,9 +40,15 @@ final class ArrivalProcess {
         long endNanos = workload.getEndNanos();
         long abandonNanos = endNanos + workload.timeout().toNanos();
         double initialRateShare = Math.min(0.5, MAX_INITIAL_RATE / workload.rate());
+        double surgeStartNanos = (double) workload.getMeasurementStartNanos();
+        double surgeEndNanos = (double) workload.getSurgeEndNanos();
+        boolean hasSurge = workload.surgeDuration().isPositive();
         double arrivalNanos = 0;
         // Candidates arrive at the full rate; during the ramp-up only a rising share of them is sent.
         while ((arrivalNanos += random.nextExponential() * meanIntervalNanos) < (double) endNanos) {
+            // In this order, a run without a surge takes no new branch when its measurement starts.
+            boolean isSurge = hasSurge && arrivalNanos >= surgeStartNanos && arrivalNanos < surgeEndNanos;
+            meanIntervalNanos = 1e9 / (isSurge ? rate * workload.surgeFactor() : rate);
             double progress = (arrivalNanos + 1) / (rampUpNanos + 1);
             if (random.nextDouble() < initialRateShare + progress * progress * progress * progress
                     && !sendArrival((long) arrivalNanos, abandonNanos, action)) {

@@ -31,6 +31,7 @@ record Dispatcher(RunClock clock, ClientPool clients, List<ZoneMetrics> metricsB
             @Nullable Object answer, Series series, ZoneMetrics metrics, long intendedNanos, long receivedNanos) {
         if (answer instanceof AppendResult result) {
             gaps.recordAcknowledgement(result.position().partition(), receivedNanos);
+            metrics.recordAcknowledgement(receivedNanos);
         } else if (answer instanceof ReadResult result
                 && (series == Series.CARD_BOUNDED_STALE || series == Series.MERCHANT_BOUNDED_STALE)) {
             metrics.getRecorder(series == Series.CARD_BOUNDED_STALE ? Series.CARD_STALENESS : Series.MERCHANT_STALENESS)

@@ -4,6 +4,7 @@ import com.nivaro.velocity.testkit.history.Violation;
 import com.nivaro.velocity.testkit.history.ViolationKind;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -44,6 +45,7 @@ public record LoadReport(
         int longestGapPartition,
         double longestGapStartSecond,
         Map<String, Long> errorCountByCode,
+        @Nullable SurgeReport surge,
         Verification verification,
         List<Second> timeSeries) {
     private static final JsonMapper MAPPER = JsonMapper.builder()

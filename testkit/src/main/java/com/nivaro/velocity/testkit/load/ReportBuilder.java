@@ -22,7 +22,7 @@ final class ReportBuilder {
     /** A p99.9 is within its limit if at most this share of the values is late. */
     private static final double MAX_LATE_SHARE = 0.001;
 
-    private static final double MAX_INTERVAL_LATE_SHARE = 0.01;
+    static final double MAX_INTERVAL_LATE_SHARE = 0.01;
     private static final int INTERVAL_SECONDS = 10;
 
     private final RunContext context;
@@ -78,6 +78,7 @@ final class ReportBuilder {
                 gap.partition(),
                 (gap.startNanos() - startNanos) / 1e9,
                 countErrors(),
+                SurgeReport.summarizeSurge(workload, zones),
                 summarizeVerification(unknownOutcomeCount),
                 timeSeries);
     }

@@ -33,6 +33,16 @@ final class ReportTable {
         out.format(
                 "Longest gap  %.1f ms without an acknowledgement from partition %d, at %.1f s%n",
                 report.longestGapMs(), report.longestGapPartition(), report.longestGapStartSecond());
+        SurgeReport surge = report.surge();
+        if (surge != null) {
+            out.format(
+                    "Surge        %,.0f/s offered, %,.0f/s acknowledged; latency %s%n",
+                    surge.offeredRate(),
+                    surge.answeredRate(),
+                    surge.recoverySeconds() == null
+                            ? "did not recover"
+                            : "recovered after %d s".formatted(surge.recoverySeconds()));
+        }
         out.format("Generator    %s%n", report.valid() ? "valid" : "invalid: p99.9 of its send delay is above 1 ms");
         out.format(
                 "Limit        %s%n",

@@ -12,6 +12,8 @@ public record Workload(
         Duration rampUp,
         Duration warmup,
         Duration duration,
+        Duration surgeDuration,
+        double surgeFactor,
         int connectionCount,
         int sendersPerZone,
         Duration timeout,
@@ -56,6 +58,9 @@ public record Workload(
         requireRange("ramp_up in ms", rampUp.toMillis(), 0, MAX_MILLIS);
         requireRange("warmup in ms", warmup.toMillis(), 0, MAX_MILLIS);
         requireRange("duration in ms", duration.toMillis(), 1, MAX_MILLIS);
+        requireRange("surge_duration in ms", surgeDuration.toMillis(), 0, duration.toMillis());
+        requireRange("surge_duration in ms beyond whole seconds", surgeDuration.toMillisPart(), 0, 0);
+        requireRange("surge_factor", surgeFactor, 1, 100);
         requireRange("connection_count", connectionCount, 1, 100_000);
         requireRange("senders_per_zone", sendersPerZone, 1, 64);
         requireRange("timeout in ms", timeout.toMillis(), 1, MAX_MILLIS);
@@ -102,6 +107,10 @@ public record Workload(
 
     long getMeasurementStartNanos() {
         return rampUp.plus(warmup).toNanos();
+    }
+
+    long getSurgeEndNanos() {
+        return getMeasurementStartNanos() + surgeDuration.toNanos();
     }
 
     long getEndNanos() {

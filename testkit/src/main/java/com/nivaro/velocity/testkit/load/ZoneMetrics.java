@@ -15,6 +15,7 @@ final class ZoneMetrics {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final long measurementStartNanos;
+    private final long surgeEndNanos;
     private final long failureLatencyNanos;
     private final int unmeasuredSecondCount;
     private final Map<Series, SeriesRecorder> recorders = new EnumMap<>(Series.class);
@@ -22,11 +23,13 @@ final class ZoneMetrics {
     private final AtomicLongArray authorizationCountBySecond;
     private final AtomicLongArray lateCountBySecond;
     private final LongAdder measuredFailedAuthorizationCount = new LongAdder();
+    private final LongAdder surgeAnswerCount = new LongAdder();
     private final LongAdder errorCount = new LongAdder();
     private final LongAdder pendingCount = new LongAdder();
 
     ZoneMetrics(Workload workload) {
         measurementStartNanos = workload.getMeasurementStartNanos();
+        surgeEndNanos = workload.getSurgeEndNanos();
         long limitNanos = workload.latencyLimit().toNanos();
         long refundLimitNanos = workload.refundLatencyLimit().toNanos();
         failureLatencyNanos = Math.max(workload.timeout().toNanos(), Math.max(limitNanos, refundLimitNanos) + 1);
@@ -54,6 +57,13 @@ final class ZoneMetrics {
         getRecorder(Series.SEND_DELAY).recordValue(intendedNanos, sentNanos - intendedNanos);
         if (series.isAuthorization()) {
             authorizationCountBySecond.incrementAndGet(getSecondIndex(intendedNanos));
+        }
+    }
+
+    void recordAcknowledgement(long receivedNanos) {
+        // Without a short circuit, the start of the measurement takes no new branch that would deoptimize this code.
+        if (Long.compareUnsigned(receivedNanos - measurementStartNanos, surgeEndNanos - measurementStartNanos) < 0) {
+            surgeAnswerCount.increment();
         }
     }
 
@@ -86,6 +96,10 @@ final class ZoneMetrics {
 
     long getMeasuredFailedAuthorizationCount() {
         return measuredFailedAuthorizationCount.sum();
+    }
+
+    long getSurgeAnswerCount() {
+        return surgeAnswerCount.sum();
     }
 
     long getErrorCount() {

@@ -30,6 +30,20 @@ class MetricsTest {
     }
 
     @Test
+    void reportsTheAnswersDuringASurgeAndTheSecondsUntilLatencyStaysLow() {
+        Workload workload =
+                Workload.load(null, Map.of("ramp_up", "0s", "warmup", "0s", "duration", "10s", "surge_duration", "2s"));
+        ZoneMetrics zone = new ZoneMetrics(workload);
+        for (int second = 0; second < 10; second++) {
+            long latencyNanos = second <= 2 || second == 4 ? 100 * MILLISECOND : MILLISECOND;
+            zone.recordSend(ORDINARY_AUTHORIZATION, second * SECOND, second * SECOND);
+            zone.recordAcknowledgement(second * SECOND + latencyNanos);
+            zone.recordAnswer(ORDINARY_AUTHORIZATION, second * SECOND, second * SECOND + latencyNanos);
+        }
+        assertThat(SurgeReport.summarizeSurge(workload, List.of(zone))).isEqualTo(new SurgeReport(500_000, 1, 3));
+    }
+
+    @Test
     void measuresFromTheIntendedTimeAndExcludesTheWarmUp() {
         recordAuthorization(0, SECOND);
         recordAuthorization(START_NANOS - 1, SECOND);
