@@ -21,7 +21,7 @@ final class PendingWrite {
     final boolean expectsRecord;
 
     PendingWrite(Request request, PreparedWrite prepared, int bodyBytes, boolean expectsRecord) {
-        weight = 1 + bodyBytes / BYTES_PER_WEIGHT;
+        weight = computeWeight(bodyBytes);
         this.expectsRecord = expectsRecord;
         this.request = request;
         this.prepared = prepared;
@@ -31,5 +31,9 @@ final class PendingWrite {
             keys[index] = new RecordKey(recordKeys[index]);
         }
         stored = new byte[keys.length][];
+    }
+
+    static int computeWeight(int bodyBytes) {
+        return 1 + bodyBytes / BYTES_PER_WEIGHT;
     }
 }

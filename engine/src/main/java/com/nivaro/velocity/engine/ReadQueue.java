@@ -34,12 +34,12 @@ final class ReadQueue {
 
         long checkpointIndex = -1;
 
-        PendingRead(Request request, ReadBounds bounds, PreparedRead prepared, Freshness freshness) {
+        PendingRead(Request request, ReadBounds bounds, PreparedRead prepared, Freshness freshness, int weight) {
             this.request = request;
             this.bounds = bounds;
             this.prepared = prepared;
             this.freshness = freshness;
-            weight = Math.max(1, prepared.getRecordKeys().length) + bounds.partitions().length / POSITIONS_PER_WEIGHT;
+            this.weight = weight;
         }
     }
 
@@ -49,6 +49,7 @@ final class ReadQueue {
     private final Checkpointer checkpointer;
     private final PrimaryFreshness primaryFreshness;
     private final SecondaryFreshness secondaryFreshness;
+    private final QueueAdmission admission;
     private final ArrayDeque<PendingRead> waitingReads = new ArrayDeque<>();
 
     /** Of the reads that wait here or for a lookup; see {@link EngineOptions#maxPendingRequests}. */
@@ -67,6 +68,7 @@ final class ReadQueue {
         this.primaryFreshness = primaryFreshness;
         this.storage = storage;
         this.checkpointer = checkpointer;
+        admission = new QueueAdmission(context.config().options().maxPendingRequests());
         state = primaryFreshness.state();
         secondaryFreshness = new SecondaryFreshness(
                 context.sourceProofRounds(), state, context.getLayout().getPartitionCount());
@@ -79,14 +81,16 @@ final class ReadQueue {
             request.refuse(refusal);
             return;
         }
-        if (pendingWeight >= context.config().options().maxPendingRequests()) {
+        if (!admission.hasRoom(request.session(), pendingWeight)) {
             request.refuse(ErrorCode.OVERLOADED, "the replica has too many waiting reads");
             return;
         }
         ReadBounds bounds = ReadBounds.read(body, context.getLayout().getPartitionCount());
         PreparedRead prepared = state.prepareRead(type, body);
         Freshness freshness = prepared.isSecondaryKey() ? secondaryFreshness : primaryFreshness;
-        PendingRead read = new PendingRead(request, bounds, prepared, freshness);
+        int weight = Math.max(1, prepared.getRecordKeys().length) + bounds.partitions().length / POSITIONS_PER_WEIGHT;
+        PendingRead read = new PendingRead(
+                admission.admitRequest(request, weight, pendingWeight), bounds, prepared, freshness, weight);
         // Renewing the proof at half the bound keeps a stream of bounded-stale reads from ever waiting.
         if (!isWithin(freshness, bounds.maxStalenessNanos() / 2, nowNanos) || !bounds.arePositionsReached(freshness)) {
             read.requiredRound = freshness.requestRound();

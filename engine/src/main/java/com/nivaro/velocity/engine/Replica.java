@@ -2,6 +2,7 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.processor.DeltaBatchHeader;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.PreparedWrite;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -28,6 +29,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long MAX_UNAPPLIED_BYTES = 16L << 20;
+    private static final String TOO_MANY_WRITES = "the partition has too many pending writes";
 
     private final ShardContext context;
     private final int partition;
@@ -35,6 +37,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private final RaftReplica raft;
     private final SourceProofResponder sourceProofResponder;
     private final DeltaAcknowledger deltaAcknowledger;
+    private final QueueAdmission writeAdmission;
 
     /** Writes that arrived after an election but before the new owner had applied all earlier entries. */
     private final List<PendingWrite> deferredWrites = new ArrayList<>();
@@ -52,6 +55,7 @@ final class Replica implements RaftHost, AutoCloseable {
     Replica(ShardContext context, RecoveredPartition recovered, long nowNanos) {
         this.context = context;
         partition = recovered.partition();
+        writeAdmission = new QueueAdmission(context.config().options().maxPendingRequests());
         storage = new TrackedStorage(recovered.storage());
         state = recovered.checkpoint().state();
         raft = new RaftReplica(
@@ -99,14 +103,18 @@ final class Replica implements RaftHost, AutoCloseable {
             redirectRequest(request, raft.getOwnerNodeId(), raft.getEpoch());
             return;
         }
-        String overload = findWriteOverload();
+        String overload = writeAdmission.hasRoom(request.session(), getPendingWriteWeight())
+                ? findStateOverload()
+                : TOO_MANY_WRITES;
         if (overload != null) {
             request.refuse(ErrorCode.OVERLOADED, overload);
             return;
         }
         int bodyBytes = body.getRemaining();
-        PendingWrite write =
-                new PendingWrite(request, state.prepareWrite(type, body), bodyBytes, type == FrameType.DECIDE);
+        PreparedWrite prepared = state.prepareWrite(type, body);
+        Request admitted =
+                writeAdmission.admitRequest(request, PendingWrite.computeWeight(bodyBytes), getPendingWriteWeight());
+        PendingWrite write = new PendingWrite(admitted, prepared, bodyBytes, type == FrameType.DECIDE);
         if (owner == null) {
             deferredWrites.add(write);
         } else {
@@ -261,6 +269,16 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     @Override
+    public boolean isReachable(int nodeId) {
+        return context.host().isReachable(nodeId);
+    }
+
+    @Override
+    public long getReturnOffsetNanos() {
+        return ReturnSchedule.computeOffsetNanos(context.getLayout(), partition);
+    }
+
+    @Override
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
         appliedBytes += payload.length;
         backupRecorder.recordEntry(index, epoch, payload, offset);
@@ -334,11 +352,17 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     private @Nullable String findWriteOverload() {
-        EngineOptions options = context.config().options();
-        if ((owner == null ? deferredWrites.size() : owner.getPendingWeight()) >= options.maxPendingRequests()) {
-            return "the partition has too many pending writes";
-        }
-        if (state.getOutboxBytes() > options.maxOutboxBytes()) {
+        return getPendingWriteWeight() >= context.config().options().maxPendingRequests()
+                ? TOO_MANY_WRITES
+                : findStateOverload();
+    }
+
+    private int getPendingWriteWeight() {
+        return owner == null ? deferredWrites.size() : owner.getPendingWeight();
+    }
+
+    private @Nullable String findStateOverload() {
+        if (state.getOutboxBytes() > context.config().options().maxOutboxBytes()) {
             return "too many secondary-key updates wait for an unavailable partition";
         }
         return findLogOverload();

@@ -23,6 +23,11 @@ public interface ShardHost {
     /** Returns false while the link to another node is down or its buffer is full. */
     boolean isWritable(int nodeId);
 
+    /** Returns whether any shard of this node has recently had input from the other node. */
+    default boolean isReachable(int nodeId) {
+        return true;
+    }
+
     /** Returns a message while the disk or the memory budget is exhausted, and null otherwise. */
     @Nullable
     String getResourceShortage();

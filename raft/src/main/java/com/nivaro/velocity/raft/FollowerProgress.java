@@ -38,6 +38,7 @@ final class FollowerProgress {
     private long verifiedContactNanos;
     private boolean isPaused;
     private boolean isEligible;
+    private int penalty;
     private long targetVersion;
     private long sentCommitIndex;
     private long lastSendNanos;
@@ -91,6 +92,10 @@ final class FollowerProgress {
         return getSilenceNanos() < context.options.electionTimeoutNanos() / 2;
     }
 
+    int getPenalty() {
+        return penalty;
+    }
+
     boolean canTakeOver() {
         return isEligible && isResponsive();
     }
@@ -118,6 +123,7 @@ final class FollowerProgress {
         }
         isPaused = acknowledgement.hasFlag(Acknowledgement.PAUSED);
         isEligible = acknowledgement.hasFlag(Acknowledgement.ELIGIBLE);
+        penalty = acknowledgement.flags() >> Acknowledgement.PENALTY_SHIFT;
         if (acknowledgement.hasFlag(Acknowledgement.VERIFIED)) {
             verifiedMatchIndex = Math.max(verifiedMatchIndex, matchIndex);
             echoedRound = Math.max(echoedRound, acknowledgement.ownerRound());

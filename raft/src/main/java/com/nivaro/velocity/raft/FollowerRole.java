@@ -72,7 +72,8 @@ final class FollowerRole {
                 | (rejectionHint != null ? Acknowledgement.REJECTED : 0)
                 | (context.isVerified ? Acknowledgement.VERIFIED : 0)
                 | (isPaused ? Acknowledgement.PAUSED : 0)
-                | (isEligible ? Acknowledgement.ELIGIBLE : 0);
+                | (isEligible ? Acknowledgement.ELIGIBLE : 0)
+                | context.penalty.getReportedValue() << Acknowledgement.PENALTY_SHIFT;
         context.send(
                 ownerNodeId,
                 new Acknowledgement(

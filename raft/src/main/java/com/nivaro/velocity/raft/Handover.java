@@ -3,12 +3,15 @@ package com.nivaro.velocity.raft;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when the owner passes ownership on: at shutdown, when its disk stalls, when it leaves the voters, and when the preferred owner is healthy
- * again. The owner stops proposing, answers what it has proposed, and tells the target to campaign.
+ * Decides when the owner passes ownership on: at shutdown, when its disk stalls, when it leaves the voters, when a
+ * follower has a lower {@link OwnershipPenalty}, and when the preferred owner is healthy again. The owner stops
+ * proposing, answers what it has proposed, and tells the target to campaign.
  */
 final class Handover {
     /** Small, because uneven ownership costs more than a handover, and any short lag restarts the delay. */
     private static final int MAX_BACKOFF_SHIFT = 3;
+
+    private static final long UNKNOWN_OFFSET = -1;
 
     private final ReplicaContext context;
     private final long timeoutNanos;
@@ -23,6 +26,10 @@ final class Handover {
     private long healthySinceNanos;
     private long lastReturnNanos;
     private int backoffShift;
+    private long returnOffsetNanos = UNKNOWN_OFFSET;
+
+    /** When no follower had a lower penalty. */
+    private long lastBestNanos;
 
     Handover(ReplicaContext context) {
         this.context = context;
@@ -33,6 +40,8 @@ final class Handover {
     void reset() {
         target = null;
         sampledIndex = 0;
+        lastBestNanos = context.activeNanos;
+        returnOffsetNanos = UNKNOWN_OFFSET;
         healthySinceNanos = context.activeNanos;
     }
 
@@ -83,15 +92,25 @@ final class Handover {
                     && (isLeaving ? follower.canTakeOver() : canReturn && takeReturnAttempt(follower))) {
                 return follower;
             }
-            if (follower.canTakeOver()
-                    && (best == null || follower.getVerifiedMatchIndex() > best.getVerifiedMatchIndex())) {
+            if (follower.canTakeOver() && (best == null || isBetterTarget(follower, best))) {
                 best = follower;
             }
         }
+        if (best == null || best.getPenalty() >= context.penalty.getCurrentValue()) {
+            lastBestNanos = context.activeNanos;
+        }
+        // When a third node fails, the owner can notice it before the follower has reported the same.
+        boolean isOutranked = context.activeNanos - lastBestNanos > timeoutNanos / 2;
         boolean isOutpaced = best != null
                 && context.writes.isStalled()
                 && best.getVerifiedMatchIndex() > context.log.getDurableIndex();
-        return context.isShuttingDown || isLeaving || isOutpaced ? best : null;
+        return context.isShuttingDown || isLeaving || isOutpaced || isOutranked ? best : null;
+    }
+
+    private static boolean isBetterTarget(FollowerProgress follower, FollowerProgress other) {
+        return follower.getPenalty() == other.getPenalty()
+                ? follower.getVerifiedMatchIndex() > other.getVerifiedMatchIndex()
+                : follower.getPenalty() < other.getPenalty();
     }
 
     private boolean takeReturnAttempt(FollowerProgress preferred) {
@@ -100,7 +119,10 @@ final class Handover {
             sampledIndex = context.log.getLastIndex();
             sampledNanos = activeNanos;
         }
-        if (!preferred.canTakeOver() || activeNanos - sampledNanos > timeoutNanos / 2) {
+        if (!preferred.canTakeOver()
+                || preferred.getPenalty() > context.penalty.getCurrentValue()
+                || activeNanos - sampledNanos > timeoutNanos / 2) {
+            returnOffsetNanos = UNKNOWN_OFFSET;
             healthySinceNanos = activeNanos;
             return false;
         }
@@ -108,7 +130,10 @@ final class Handover {
         if (activeNanos - lastReturnNanos > delayNanos << (backoffShift + 2)) {
             backoffShift = 0;
         }
-        if (activeNanos - healthySinceNanos < delayNanos << backoffShift) {
+        if (returnOffsetNanos == UNKNOWN_OFFSET) {
+            returnOffsetNanos = context.host.getReturnOffsetNanos();
+        }
+        if (activeNanos - healthySinceNanos < (delayNanos << backoffShift) + returnOffsetNanos) {
             return false;
         }
         backoffShift = Math.min(MAX_BACKOFF_SHIFT, backoffShift + 1);

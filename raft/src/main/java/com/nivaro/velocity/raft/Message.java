@@ -131,6 +131,9 @@ sealed interface Message {
         /** The follower could take over and serve at once, if it is a voter. */
         static final int ELIGIBLE = 16;
 
+        /** The two highest flag bits hold the follower's {@link OwnershipPenalty}. */
+        static final int PENALTY_SHIFT = 6;
+
         static Acknowledgement read(long epoch, ByteReader reader) {
             return new Acknowledgement(
                     epoch,

@@ -29,8 +29,9 @@ final class OwnerRole {
         log.append(new LogEntry(epochStartIndex, context.getEpoch(), new byte[] {EntryType.EPOCH_START}));
     }
 
+    /** After a handover all earlier entries are applied, so commands need not wait for the epoch's first commit. */
     boolean canPropose() {
-        return log.getAppliedIndex() >= epochStartIndex && !handover.isActive();
+        return log.getAppliedIndex() >= epochStartIndex - 1 && !handover.isActive();
     }
 
     /** Follows a change of the configuration or the map. */

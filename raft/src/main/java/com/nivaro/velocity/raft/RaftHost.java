@@ -12,6 +12,21 @@ public interface RaftHost {
     /** Returns false while the link is down or its buffer is full. The replica then sends no entries. */
     boolean isWritable(int nodeId);
 
+    /** Returns whether this node has recently had input from {@code nodeId}. Ownership moves to a node that hears all. */
+    default boolean isReachable(int nodeId) {
+        return true;
+    }
+
+    /** Returns whether this node would refuse writes as the owner. Ownership moves to a node that would not. */
+    default boolean isShortOfResources() {
+        return false;
+    }
+
+    /** Returns how much longer than the configured delay this group waits before it returns to its preferred owner. */
+    default long getReturnOffsetNanos() {
+        return 0;
+    }
+
     /** Applies a committed entry, in index order. Its commands start at {@code offset} in {@code payload}. */
     void applyEntry(long index, long epoch, byte[] payload, int offset);
 

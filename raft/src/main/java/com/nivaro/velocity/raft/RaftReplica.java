@@ -123,6 +123,7 @@ public final class RaftReplica {
         context.isPollRequested = false;
         context.advanceTime(nowNanos);
         context.writes.updateStall(context.activeNanos);
+        context.penalty.updateValues();
         deadlineNanos = nowNanos + context.options.heartbeatNanos();
 
         if (!context.isVerified) {
@@ -148,7 +149,7 @@ public final class RaftReplica {
         return context.isPollRequested ? nowNanos : Math.max(nowNanos, deadlineNanos);
     }
 
-    /** Returns whether this replica is the owner, has applied an entry of its own epoch, and is not handing over. */
+    /** Returns whether this replica is the owner, has applied every entry of earlier epochs, and is not handing over. */
     public boolean canPropose() {
         return owner != null && owner.canPropose();
     }

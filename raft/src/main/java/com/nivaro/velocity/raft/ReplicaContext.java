@@ -20,6 +20,7 @@ final class ReplicaContext {
     final FreshnessRounds rounds;
     final CheckpointTracker checkpoints;
     final CheckpointSources checkpointSources = new CheckpointSources(this);
+    final OwnershipPenalty penalty = new OwnershipPenalty(this);
     final SplittableRandom random;
 
     /** Distinguishes this start of the replica from every other. */

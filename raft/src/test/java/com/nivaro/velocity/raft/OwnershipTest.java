@@ -104,4 +104,55 @@ class OwnershipTest {
             group.runForMillis(100);
         }
     }
+
+    @Test
+    void movesOwnershipToTheNodeThatReachesBothEndsOfACutLink() {
+        TestGroup group = startGroupWithReachability();
+        group.isLinkCut = (from, to) -> from + to == 3;
+        assertThat(group.waitUntil(() -> group.getReplica(3).canPropose())).isLessThan(200);
+        group.runForMillis(10_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(2);
+        group.healLinks();
+        group.waitUntil(() -> group.getReplica(1).canPropose());
+    }
+
+    @Test
+    void keepsTheOwnerWhileAFollowerFailsAndItsLinksRecoverOneByOne() {
+        TestGroup group = startGroupWithReachability();
+        group.isolateNode(2);
+        group.runForMillis(3_000);
+        group.isLinkCut = (from, to) -> from + to == 3;
+        group.runForMillis(1_000);
+        group.healLinks();
+        group.runForMillis(3_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(1);
+    }
+
+    @Test
+    void handsOverDuringAShortageOnlyToANodeWithoutOne() {
+        TestGroup group = TestGroup.startGroup();
+        group.nodes.forEach(node -> node.isShortOfResources = true);
+        group.runForMillis(5_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(1);
+        group.getNode(3).isShortOfResources = false;
+        group.runForMillis(10_000);
+        assertThat(group.waitForOwner().id).isEqualTo(3);
+        assertThat(group.highestOwnedEpoch).isEqualTo(2);
+    }
+
+    @Test
+    void addsTheHostsOffsetToTheDelayOfAReturn() {
+        TestGroup group = TestGroup.startGroup();
+        group.nodes.forEach(node -> node.returnOffsetNanos = 1_000_000_000);
+        group.isolateNode(1);
+        group.runForMillis(500);
+        group.healLinks();
+        assertThat(group.waitUntil(() -> group.getReplica(1).canPropose())).isBetween(3_900, 4_100);
+    }
+
+    private static TestGroup startGroupWithReachability() {
+        TestGroup group = TestGroup.startGroup();
+        group.nodes.forEach(node -> node.isPeerReachable = peerId -> !group.isLinkCut.test(peerId, node.id));
+        return group;
+    }
 }

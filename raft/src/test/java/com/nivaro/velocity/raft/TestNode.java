@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** A replica's host and disk. Writes become durable one step after they are made, unless the disk is stalled. */
 final class TestNode implements RaftHost, LogStorage {
@@ -15,6 +16,9 @@ final class TestNode implements RaftHost, LogStorage {
     boolean isRunning;
     boolean isPaused;
     boolean isDiskStalled;
+    boolean isShortOfResources;
+    IntPredicate isPeerReachable = _ -> true;
+    long returnOffsetNanos;
     boolean isMarkedVerified;
     int storageReadCount;
     long releasedIndex;
@@ -84,6 +88,21 @@ final class TestNode implements RaftHost, LogStorage {
     @Override
     public void endMessage(int nodeId) {
         group.send(id, nodeId, message.toByteArray());
+    }
+
+    @Override
+    public boolean isReachable(int nodeId) {
+        return isPeerReachable.test(nodeId);
+    }
+
+    @Override
+    public boolean isShortOfResources() {
+        return isShortOfResources;
+    }
+
+    @Override
+    public long getReturnOffsetNanos() {
+        return returnOffsetNanos;
     }
 
     @Override

@@ -82,6 +82,13 @@ final class OverloadTest {
         assertThat(readResponse(socket).readByte()).isEqualTo(ErrorCode.OVERLOADED.getWireCode());
         assertThat(readResponse(socket).readByte()).as("the ping").isEqualTo(Responses.STATUS_OK);
 
+        assertThat(readOverHttp(card).getResponseCode())
+                .as("another connection's read waits")
+                .isEqualTo(503);
+        for (int index = 0; index < 16; index++) {
+            Socket otherSocket = sendReads(FrameType.READ_AGGREGATES, query, MAX_PENDING_REQUESTS / 128 + 1);
+            assertThat(readResponse(otherSocket).readByte()).isEqualTo(ErrorCode.OVERLOADED.getWireCode());
+        }
         HttpURLConnection refused = readOverHttp(card);
         assertThat(refused.getResponseCode()).isEqualTo(429);
         assertThat(refused.getHeaderField("Retry-After")).isEqualTo("1");

@@ -174,6 +174,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean isReachable(int nodeId) {
+        return context.peerMonitor().isReachable(nodeId);
+    }
+
+    @Override
     public @Nullable String getResourceShortage() {
         return resources.getShortage();
     }

@@ -1,0 +1,47 @@
+package com.nivaro.velocity.raft;
+
+/**
+ * How badly a replica's node would serve as the owner; 0 is best. A node that cannot reach a voter probably cannot reach
+ * the clients of that zone either, and one that is short of disk or memory refuses all writes.
+ */
+final class OwnershipPenalty {
+    private static final int UNREACHABLE_VOTER = 1;
+    private static final int SHORTAGE = 2;
+
+    /** The links of a returning node recover at different times, which must not make one of its peers look better. */
+    private static final long REPORT_RETENTION_NANOS = 1_500_000_000;
+
+    private final ReplicaContext context;
+    private int currentValue;
+    private int reportedValue;
+    private long reportExpiryNanos;
+    private long nextUpdateNanos;
+
+    OwnershipPenalty(ReplicaContext context) {
+        this.context = context;
+    }
+
+    int getCurrentValue() {
+        return currentValue;
+    }
+
+    /** Returns what a follower tells the owner: the highest recent value. */
+    int getReportedValue() {
+        return reportedValue;
+    }
+
+    void updateValues() {
+        if (context.activeNanos < nextUpdateNanos) {
+            return;
+        }
+        nextUpdateNanos = context.activeNanos + context.options.heartbeatNanos();
+        currentValue = context.host.isShortOfResources() ? SHORTAGE : 0;
+        for (int voterId : context.getConfiguration().getVoterIds()) {
+            currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_VOTER;
+        }
+        if (currentValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
+            reportedValue = currentValue;
+            reportExpiryNanos = context.activeNanos + REPORT_RETENTION_NANOS;
+        }
+    }
+}
