@@ -246,6 +246,20 @@ public final class Shard implements AutoCloseable {
         return replicas.stream().anyMatch(replica -> replica.getRaft().isOwner());
     }
 
+    public ShardStatus getStatus() {
+        long nowNanos = host.getMonotonicNanos();
+        Map<String, Long> counters = new TreeMap<>();
+        counters.put("request_count", requestCount);
+        for (Replica replica : replicas) {
+            counters.merge("key_count", replica.getState().getKeyCount(), Long::sum);
+            counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
+            counters.merge("uncheckpointed_bytes", replica.getState().getUncheckpointedBytes(), Long::sum);
+        }
+        host.addCounters(counters);
+        return new ShardStatus(
+                replicas.stream().map(replica -> replica.getStatus(nowNanos)).toList(), counters);
+    }
+
     /** Frees the partitions' memory. No checkpoint may still be reading it. */
     @Override
     public void close() {
@@ -290,19 +304,5 @@ public final class Shard implements AutoCloseable {
                 context.messenger().endMessage();
             }
         }
-    }
-
-    private ShardStatus getStatus() {
-        long nowNanos = host.getMonotonicNanos();
-        Map<String, Long> counters = new TreeMap<>();
-        counters.put("request_count", requestCount);
-        for (Replica replica : replicas) {
-            counters.merge("key_count", replica.getState().getKeyCount(), Long::sum);
-            counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
-            counters.merge("uncheckpointed_bytes", replica.getState().getUncheckpointedBytes(), Long::sum);
-        }
-        host.addCounters(counters);
-        return new ShardStatus(
-                replicas.stream().map(replica -> replica.getStatus(nowNanos)).toList(), counters);
     }
 }

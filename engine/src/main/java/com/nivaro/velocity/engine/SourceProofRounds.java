@@ -21,13 +21,14 @@ final class SourceProofRounds {
 
     private final LayoutHolder layoutHolder;
     private final PeerMessenger messenger;
-    private final int zoneIndex;
+    private final int nodeId;
     private final long incarnation;
 
     /** By source: the first round since this zone's replica last answered. */
     private final long[] unansweredRounds;
 
     private long lastStartNanos;
+    private int zoneIndex;
     private int fallbackCount;
     private boolean requested;
 
@@ -36,9 +37,8 @@ final class SourceProofRounds {
         this.layoutHolder = layoutHolder;
         this.messenger = messenger;
         this.incarnation = incarnation;
-        ClusterLayout layout = config.layout();
-        zoneIndex = layout.findNode(config.nodeId()) == null ? 0 : layout.getZoneIndex(config.nodeId());
-        unansweredRounds = new long[layout.getPartitionCount()];
+        nodeId = config.nodeId();
+        unansweredRounds = new long[config.layout().getPartitionCount()];
         Arrays.fill(unansweredRounds, ANSWERED);
         lastStartNanos = nowNanos;
     }
@@ -58,6 +58,7 @@ final class SourceProofRounds {
             requested = false;
             fallbackCount++;
             ClusterLayout layout = layoutHolder.getLayout();
+            zoneIndex = layout.findNode(nodeId) == null ? 0 : layout.getZoneIndex(nodeId);
             for (int source = 0; source < unansweredRounds.length; source++) {
                 NodeAddress zoneReplica = layout.getReplicas(source).get(zoneIndex);
                 sendRequest(zoneReplica.id(), source, replicas);
@@ -104,9 +105,9 @@ final class SourceProofRounds {
         }
     }
 
-    private void sendRequest(int nodeId, int source, List<Replica> destinations) {
+    private void sendRequest(int toNodeId, int source, List<Replica> destinations) {
         messenger
-                .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, nodeId, source)
+                .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, toNodeId, source)
                 .writeLong(incarnation)
                 .writeLong(lastStartNanos)
                 .writeList(destinations, (destination, writer) -> writer.writeVarLong(destination.getPartition()));

@@ -5,4 +5,9 @@ package com.nivaro.velocity.raft;
  *
  * @param payload never modified; its first byte belongs to the replication layer and gives the entry's type
  */
-public record LogEntry(long index, long epoch, byte[] payload) {}
+public record LogEntry(long index, long epoch, byte[] payload) {
+    /** Returns whether the entry changes the voters. */
+    public boolean isConfiguration() {
+        return payload[0] == EntryType.CONFIGURATION;
+    }
+}

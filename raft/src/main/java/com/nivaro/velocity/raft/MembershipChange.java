@@ -49,7 +49,9 @@ final class MembershipChange {
         Configuration next = current.beginChange(membership);
         int liveMask = next.getMask(context.nodeId);
         for (FollowerProgress follower : followers) {
-            liveMask |= follower.isResponsive() ? next.getMask(follower.nodeId) : 0;
+            // The quorum also knows the target, so that verification hears of the change even if this disk is lost.
+            boolean isLive = follower.isResponsive() && follower.getTargetVersion() >= next.getVersion();
+            liveMask |= isLive ? next.getMask(follower.nodeId) : 0;
         }
         return next.isCommitQuorum(liveMask) ? next : null;
     }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.simulator.cluster.Network;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
@@ -9,13 +10,17 @@ import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
 /**
  * Starts random faults, which overlap and each end by themselves. The only limit is that of the product's promise: a
- * disk is lost or rolled back only while no other disk awaits repair.
+ * disk is lost or rolled back only while no other disk awaits repair, and no machine reboots while a destroyed node holds
+ * a replica.
  */
 final class FaultInjector {
     private static final long DAY_MILLIS = 86_400_000;
@@ -35,6 +40,10 @@ final class FaultInjector {
         ISOLATION,
         ONE_WAY_CUT,
         SINGLE_LINK_CUT,
+        ZONE_CUT,
+        NETWORK_SPLIT,
+        STALE_MAP,
+        METADATA_OUTAGE,
         SLOW_LINK,
         CONNECTION_RESET,
         DISORDER,
@@ -43,6 +52,10 @@ final class FaultInjector {
         WRONG_CLOCK,
         CHECKPOINT
     }
+
+    /** On three nodes, these have no effect or equal an isolation. */
+    private static final Set<Fault> MOVE_FAULTS =
+            EnumSet.of(Fault.ZONE_CUT, Fault.NETWORK_SPLIT, Fault.STALE_MAP, Fault.METADATA_OUTAGE);
 
     private final SimulatedCluster cluster;
     private final Workload workload;
@@ -65,10 +78,12 @@ final class FaultInjector {
         double share = random.nextDouble(0.2, 1);
         while (enabledFaults.isEmpty()) {
             Arrays.stream(Fault.values())
+                    .filter(fault ->
+                            cluster.getNodes().size() > ClusterLayout.ZONE_COUNT || !MOVE_FAULTS.contains(fault))
                     .filter(_ -> random.nextDouble() < share)
                     .forEach(enabledFaults::add);
         }
-        wrongClockNode = pickNode();
+        wrongClockNode = pickNode(cluster.getNodes());
         long maxErrorMillis = HistoryChecker.MAX_CLOCK_ERROR_MILLIS;
         cluster.getNodes().forEach(node -> node.setClockOffsetMillis(random.nextLong(-maxErrorMillis, maxErrorMillis)));
     }
@@ -77,23 +92,33 @@ final class FaultInjector {
         return hadSlowClock;
     }
 
+    /** Injects a fault among the replicas of one partition, a moving one if there is any. */
     void injectFault() {
+        List<Integer> moving = cluster.getMetadata().listMovingPartitions();
+        injectFault(
+                moving.isEmpty()
+                        ? random.nextInt(cluster.getLayout().getPartitionCount())
+                        : moving.get(random.nextInt(moving.size())));
+    }
+
+    void injectFault(int partition) {
         if (isStopped) {
             return;
         }
         Fault fault = enabledFaults.get(random.nextInt(enabledFaults.size()));
-        SimulatedNode node = random.nextBoolean()
-                ? pickNode()
-                : cluster.findOwner(random.nextInt(cluster.getLayout().getPartitionCount()));
+        List<SimulatedNode> peers = new ArrayList<>(cluster.listHolders(partition));
+        SimulatedNode node = random.nextBoolean() ? pickNode(peers) : cluster.findOwner(partition);
+        peers.remove(node);
+        Collections.shuffle(peers, random);
         int nodeId = node.getId();
-        int peerId = SimulatedCluster.listPeerIds(nodeId).get(random.nextInt(2));
+        int peerId = peers.getFirst().getId();
         long durationNanos = random.nextLong((random.nextInt(3) == 0 ? 40 : 900) * MILLISECOND);
         trace.accept("%s node=%d peer=%d for %d ms".formatted(fault, nodeId, peerId, durationNanos / MILLISECOND));
         cluster.countEvent("faults");
         if (random.nextInt(3) == 0) {
-            pickNode().getDisk().takeBackup();
+            pickNode(cluster.listHolders(partition)).getDisk().takeBackup();
         }
-        Runnable undo = startFault(fault, node, peerId);
+        Runnable undo = startFault(fault, node, peers);
         scheduleUnlessStopped(durationNanos, undo);
     }
 
@@ -106,18 +131,20 @@ final class FaultInjector {
             node.getDisk().setExtraSyncNanos(0);
             node.setFullDisk(false);
             node.setPaused(false);
+            cluster.getMetadata().setReachable(node.getId(), true);
             node.start();
         }
     }
 
     /** Starts {@code fault} and returns the action that ends it. */
-    private Runnable startFault(Fault fault, SimulatedNode node, int peerId) {
+    private Runnable startFault(Fault fault, SimulatedNode node, List<SimulatedNode> peers) {
         int nodeId = node.getId();
+        int peerId = peers.getFirst().getId();
         return switch (fault) {
             case KILL -> stopNodes(List.of(node), SimulatedNode::kill);
-            case REBOOT -> stopNodes(List.of(node), SimulatedNode::cutPower);
+            case REBOOT -> stopNodes(List.of(node), this::cutPower);
             case KILL_ALL -> stopNodes(cluster.getNodes(), SimulatedNode::kill);
-            case POWER_LOSS_ON_ALL -> stopNodes(cluster.getNodes(), SimulatedNode::cutPower);
+            case POWER_LOSS_ON_ALL -> stopNodes(cluster.getNodes(), this::cutPower);
             case PLANNED_RESTART -> {
                 node.beginShutdown();
                 // Not cancelled with the other faults, or the node would never campaign again.
@@ -128,14 +155,16 @@ final class FaultInjector {
                 yield () -> {};
             }
             case DISK_LOSS -> stopNodes(List.of(node), this::loseDisk);
-            case DISK_LOSS_BESIDE_LAGGING_REPLICA -> loseDiskBesideLaggingReplica(node, cluster.getNode(peerId));
+            case DISK_LOSS_BESIDE_LAGGING_REPLICA ->
+                loseDiskBesideLaggingReplica(
+                        node, peers.getFirst(), peers.getLast().getId());
             case PAUSE -> {
                 node.setPaused(true);
                 yield () -> node.setPaused(false);
             }
             case DEPOSED_OWNER -> resumeDeposedOwner(node, cluster.getNode(peerId));
             case RESTART_WITH_OLD_FRAMES -> {
-                List.<Consumer<SimulatedNode>>of(SimulatedNode::kill, SimulatedNode::cutPower, this::loseDisk)
+                List.<Consumer<SimulatedNode>>of(SimulatedNode::kill, this::cutPower, this::loseDisk)
                         .get(random.nextInt(3))
                         .accept(node);
                 node.start();
@@ -148,7 +177,7 @@ final class FaultInjector {
             }
             case ONE_WAY_CUT -> {
                 boolean isInbound = random.nextBoolean();
-                for (int otherId : random.nextBoolean() ? List.of(peerId) : SimulatedCluster.listPeerIds(nodeId)) {
+                for (int otherId : random.nextBoolean() ? List.of(peerId) : cluster.listPeerIds(nodeId)) {
                     network.cutLink(isInbound ? otherId : nodeId, isInbound ? nodeId : otherId);
                 }
                 yield () -> network.healNode(nodeId);
@@ -158,14 +187,23 @@ final class FaultInjector {
                 network.cutLink(peerId, nodeId);
                 yield () -> network.healNode(nodeId);
             }
+            case ZONE_CUT -> {
+                network.splitNodes(id -> SimulatedCluster.getZoneIndex(id) == SimulatedCluster.getZoneIndex(nodeId));
+                yield network::healAllNodes;
+            }
+            case NETWORK_SPLIT -> {
+                int sideMask = random.nextInt();
+                network.splitNodes(id -> (sideMask >> id & 1) == 0);
+                yield network::healAllNodes;
+            }
+            case STALE_MAP -> withholdMap(List.of(node));
+            case METADATA_OUTAGE -> withholdMap(cluster.getNodes());
             case SLOW_LINK -> {
                 network.delayLink(nodeId, peerId, random.nextLong(MILLISECOND << random.nextInt(4, 11)));
                 yield () -> network.healLink(nodeId, peerId);
             }
             case CONNECTION_RESET -> {
-                SimulatedCluster.listPeerIds(nodeId)
-                        .subList(random.nextInt(2), 2)
-                        .forEach(node::resetConnection);
+                peers.subList(random.nextInt(2), peers.size()).forEach(peer -> node.resetConnection(peer.getId()));
                 yield () -> {};
             }
             case DISORDER -> {
@@ -198,12 +236,28 @@ final class FaultInjector {
         return () -> nodes.forEach(node -> scheduleUnlessStopped(random.nextLong(20 * MILLISECOND), node::start));
     }
 
+    private Runnable withholdMap(List<SimulatedNode> nodes) {
+        nodes.forEach(node -> cluster.getMetadata().setReachable(node.getId(), false));
+        return () -> nodes.forEach(node -> cluster.getMetadata().setReachable(node.getId(), true));
+    }
+
+    private void cutPower(SimulatedNode node) {
+        if (cluster.hasDestroyedHolder()) {
+            node.kill();
+        } else {
+            node.cutPower();
+        }
+    }
+
     private void loseDisk(SimulatedNode node) {
         node.kill();
+        if (cluster.hasDestroyedHolder()) {
+            return;
+        }
         if (random.nextBoolean()) {
             node.getDisk().dropMarker();
         }
-        if (SimulatedCluster.listPeerIds(node.getId()).stream()
+        if (cluster.listPeerIds(node.getId()).stream()
                 .noneMatch(peerId -> cluster.getNode(peerId).getDisk().isAwaitingRepair())) {
             boolean isWiped = random.nextBoolean();
             trace.accept("node=%d %s".formatted(node.getId(), isWiped ? "is wiped" : "is restored from a backup"));
@@ -217,11 +271,7 @@ final class FaultInjector {
     }
 
     /** The case that verification exists for: only the unreachable {@code holder} still has the latest entries. */
-    private Runnable loseDiskBesideLaggingReplica(SimulatedNode holder, SimulatedNode victim) {
-        int laggingId = SimulatedCluster.listPeerIds(holder.getId()).stream()
-                .filter(id -> id != victim.getId())
-                .findFirst()
-                .orElseThrow();
+    private Runnable loseDiskBesideLaggingReplica(SimulatedNode holder, SimulatedNode victim, int laggingId) {
         victim.getDisk().takeBackup();
         network.isolateNode(laggingId);
         scheduleUnlessStopped(random.nextLong(150 * MILLISECOND), () -> {
@@ -268,7 +318,7 @@ final class FaultInjector {
         });
     }
 
-    private SimulatedNode pickNode() {
-        return cluster.getNode(1 + random.nextInt(SimulatedCluster.NODE_COUNT));
+    private SimulatedNode pickNode(List<SimulatedNode> nodes) {
+        return nodes.get(random.nextInt(nodes.size()));
     }
 }

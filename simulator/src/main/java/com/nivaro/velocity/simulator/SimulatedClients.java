@@ -12,8 +12,10 @@ import com.nivaro.velocity.simulator.cluster.ClusterObserver;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Exchange;
 import com.nivaro.velocity.simulator.history.History;
+import com.nivaro.velocity.simulator.history.Invariant;
 import com.nivaro.velocity.simulator.history.Operation;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bind;
@@ -29,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * The clients of a run. They reach every node, also one that is cut off from its peers, and record each response in the
@@ -62,6 +65,7 @@ final class SimulatedClients implements ClusterObserver {
     private final List<Attempt> attempts = new ArrayList<>();
     private final List<Append> submittedAppends = new ArrayList<>();
     private final Map<Integer, Integer> ownerHints = new HashMap<>();
+    private IntConsumer configurationListener = _ -> {};
     private double delayProbability;
     private int openOperationCount;
     private int travellingRequestCount;
@@ -116,8 +120,9 @@ final class SimulatedClients implements ClusterObserver {
 
     /** Retries a write, following the owner, until its outcome is definite. */
     void executeWrite(Write write, Consumer<Response> callback) {
-        int nodeId =
-                random.nextInt(4) == 0 ? pickNodeId() : ownerHints.getOrDefault(findPartition(write), pickNodeId());
+        int nodeId = random.nextInt(4) == 0
+                ? pickNodeId(write)
+                : ownerHints.getOrDefault(findPartition(write), pickNodeId(write));
         execute(write, nodeId, callback);
     }
 
@@ -138,7 +143,7 @@ final class SimulatedClients implements ClusterObserver {
         sendAttempt(operation, nodeId, ATTEMPT_TIMEOUT_MILLIS, response -> {
             if (response instanceof Refusal refusal && refusal.code().isRetryable()) {
                 boolean isRedirect = refusal.ownerNodeId() != NodeAddress.NO_NODE;
-                int writeNodeId = isRedirect ? refusal.ownerNodeId() : pickNodeId();
+                int writeNodeId = isRedirect ? refusal.ownerNodeId() : pickNodeId(operation);
                 scheduler.schedule(random.nextLong((isRedirect ? 2 : 80) * MILLISECOND), () -> {
                     openOperationCount--;
                     execute(operation, operation instanceof Write ? writeNodeId : nodeId, callback);
@@ -153,8 +158,34 @@ final class SimulatedClients implements ClusterObserver {
         });
     }
 
-    int pickNodeId() {
-        return 1 + random.nextInt(SimulatedCluster.NODE_COUNT);
+    /** Returns a replica of the operation's partition, or sometimes any node, as a client with an old map would. */
+    int pickNodeId(Operation operation) {
+        List<SimulatedNode> nodes = random.nextInt(6) == 0 ? cluster.getNodes() : listHolders(operation);
+        return nodes.get(random.nextInt(nodes.size())).getId();
+    }
+
+    List<SimulatedNode> listHolders(Operation operation) {
+        return cluster.listHolders(findPartition(operation));
+    }
+
+    /** Sets what runs, with the partition, whenever a replica appends a configuration. */
+    void setConfigurationListener(IntConsumer listener) {
+        configurationListener = listener;
+    }
+
+    @Override
+    public void onConfigurationAppended(int partition) {
+        configurationListener.accept(partition);
+    }
+
+    @Override
+    public void onMoveCompleted(int partition) {
+        long index = history.getAcknowledgedIndex(partition);
+        long zoneCount = cluster.listHolders(partition).stream()
+                .filter(node -> node.getDisk().coversIndex(partition, index))
+                .count();
+        Invariant.P2_DURABLE_AFTER_MOVE.check(
+                zoneCount >= 2, "fewer than two zones have the partition's index", partition, index);
     }
 
     @Override
@@ -169,7 +200,7 @@ final class SimulatedClients implements ClusterObserver {
 
     @Override
     public void onEntryDurable(int nodeId, int partition, LogEntry entry) {
-        history.addDurableEntry(nodeId, partition, entry);
+        history.addDurableEntry(SimulatedCluster.getZoneIndex(nodeId), partition, entry);
     }
 
     @Override

@@ -50,15 +50,19 @@ final class Simulation implements AutoCloseable {
     /**
      * Runs random traffic and faults on a random cluster, then checks everything.
      *
+     * @param hasMoves whether the cluster has spare machines, and its map changes during the faults
      * @param trace gets a line for each fault, and after a failure for each exchange
      * @throws InvariantViolation if the run fails
      */
-    static Result runSeed(long seed, Consumer<String> trace) {
+    static Result runSeed(long seed, boolean hasMoves, Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         ClusterSettings settings = ClusterSettings.createRandom(random);
+        if (hasMoves) {
+            settings = settings.withNodeCounts(random.nextInt(4) == 0 ? 6 : 3, random.nextInt(6, 10));
+        }
         trace.accept(settings.toString());
         try (Simulation simulation = new Simulation(settings, random)) {
-            return simulation.runWithFaults(trace);
+            return simulation.runWithFaults(hasMoves, trace);
         } catch (InvariantViolation violation) {
             throw violation;
         } catch (RuntimeException exception) {
@@ -73,17 +77,19 @@ final class Simulation implements AutoCloseable {
 
     /** Lets every write reach a definite outcome, reads every event and key, and checks the whole history. */
     void auditHistory(boolean mayTimeLag) {
+        waitUntil("every move is complete", cluster.getMetadata()::isSettled);
         waitUntil("every write has a definite outcome", clients::isIdle);
         waitUntil("every node serves", cluster::isServing);
         Set<Read> keyReads = new LinkedHashSet<>();
         for (Append append : clients.getSubmittedAppends()) {
             Read read = new ReadEvent(append.id(), append.card(), Bounds.LINEARIZABLE);
-            clients.execute(read, clients.pickNodeId(), _ -> {});
+            List<SimulatedNode> holders = clients.listHolders(read);
+            clients.execute(read, holders.get(random.nextInt(holders.size())).getId(), _ -> {});
             keyReads.add(new ReadAggregates(false, append.card(), Bounds.LINEARIZABLE));
             keyReads.add(new ReadAggregates(true, append.merchant(), Bounds.LINEARIZABLE));
         }
-        for (SimulatedNode node : cluster.getNodes()) {
-            keyReads.forEach(read -> clients.execute(read, node.getId(), _ -> {}));
+        for (Read read : keyReads) {
+            clients.listHolders(read).forEach(node -> clients.execute(read, node.getId(), _ -> {}));
         }
         waitUntil("every node answers the final reads", clients::isIdle);
         HistoryChecker.checkHistory(clients.getHistory().getExchanges(), clients.getSubmittedAppends(), mayTimeLag);
@@ -94,12 +100,23 @@ final class Simulation implements AutoCloseable {
         cluster.close();
     }
 
-    private Result runWithFaults(Consumer<String> trace) {
-        FaultInjector faults = new FaultInjector(
-                cluster,
-                workload,
-                random.split(),
-                line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line));
+    /** A joint configuration lasts a few milliseconds, so some faults are started by the configuration entries. */
+    private void scheduleMoves(MoveInjector moves, FaultInjector faults, long durationNanos) {
+        for (int count = 2 + random.nextInt(10); count > 0; count--) {
+            scheduler.schedule(random.nextLong(durationNanos - 300 * MILLISECOND), moves::injectChange);
+        }
+        double faultProbability = random.nextDouble(0.25);
+        clients.setConfigurationListener(partition -> {
+            if (scheduler.getNowNanos() < durationNanos && random.nextDouble() < faultProbability) {
+                workload.scheduleOperations(4, 4 * MILLISECOND);
+                scheduler.schedule(random.nextLong(3 * MILLISECOND), () -> faults.injectFault(partition));
+            }
+        });
+    }
+
+    private Result runWithFaults(boolean hasMoves, Consumer<String> trace) {
+        Consumer<String> timedTrace = line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line);
+        FaultInjector faults = new FaultInjector(cluster, workload, random.split(), timedTrace);
         cluster.getNodes().forEach(node -> scheduler.schedule(random.nextLong(20 * MILLISECOND), node::start));
         // A few long runs with rare faults reach what needs a lasting owner, such as the comparison of digests.
         boolean isLong = random.nextInt(50) == 0;
@@ -114,16 +131,23 @@ final class Simulation implements AutoCloseable {
                 scheduler.schedule(random.nextLong(8 * MILLISECOND), faults::injectFault);
             });
         }
+        MoveInjector moves = new MoveInjector(cluster, random.split(), timedTrace);
+        if (hasMoves) {
+            scheduleMoves(moves, faults, durationNanos);
+        }
         List<Exchange> exchanges = clients.getHistory().getExchanges();
         try {
             scheduler.runFor(durationNanos + 50 * MILLISECOND);
-            trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: faults end");
+            timedTrace.accept("faults end");
             faults.stop();
             scheduler.runFor(50 * MILLISECOND);
             clients.setDelayProbability(0);
+            waitUntil("every drained node is removed", moves::isIdle);
             auditHistory(faults.hadSlowClock());
         } catch (RuntimeException exception) {
             exchanges.forEach(exchange -> trace.accept(exchange.toString()));
+            cluster.getNodes()
+                    .forEach(node -> trace.accept("node=%d %s".formatted(node.getId(), node.getReplicaStatuses())));
             throw exception;
         }
         Map<String, Long> counts = new TreeMap<>(cluster.getEventCounts());

@@ -12,34 +12,38 @@ import java.util.stream.IntStream;
 public final class SimulatorMain {
     private static final int MAX_FAILURE_COUNT = 10;
 
+    private final boolean hasMoves;
     private final long endSeed;
     private final AtomicLong nextSeed;
     private final AtomicLong passedCount = new AtomicLong();
     private final Map<Long, InvariantViolation> failures = new ConcurrentSkipListMap<>();
     private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
-    private SimulatorMain(long firstSeed, long seedCount) {
+    private SimulatorMain(boolean hasMoves, long firstSeed, long seedCount) {
+        this.hasMoves = hasMoves;
         nextSeed = new AtomicLong(firstSeed);
         endSeed = firstSeed + seedCount;
     }
 
-    public static void main(String[] arguments) throws InterruptedException {
+    public static void main(String[] allArguments) throws InterruptedException {
+        boolean hasMoves = allArguments.length > 0 && allArguments[0].equals("--moves");
+        String[] arguments = Arrays.copyOfRange(allArguments, hasMoves ? 1 : 0, allArguments.length);
         if (arguments.length == 0
                 || arguments.length > 3
                 || !Arrays.stream(arguments).allMatch(argument -> argument.matches("\\d{1,9}"))) {
-            System.err.println("usage: simulator/run FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+            System.err.println("usage: simulator/run [--moves] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
             System.exit(2);
         }
         long firstSeed = Long.parseLong(arguments[0]);
         if (arguments.length == 1) {
             System.out.println(
-                    Simulation.runSeed(firstSeed, System.out::println).eventCounts());
+                    Simulation.runSeed(firstSeed, hasMoves, System.out::println).eventCounts());
             return;
         }
         int threadCount = arguments.length == 3
                 ? Integer.parseInt(arguments[2])
                 : Runtime.getRuntime().availableProcessors();
-        boolean passed = new SimulatorMain(firstSeed, Long.parseLong(arguments[1])).runSeeds(threadCount);
+        boolean passed = new SimulatorMain(hasMoves, firstSeed, Long.parseLong(arguments[1])).runSeeds(threadCount);
         System.exit(passed ? 0 : 1);
     }
 
@@ -68,7 +72,7 @@ public final class SimulatorMain {
                 return;
             }
             try {
-                Simulation.runSeed(seed, _ -> {})
+                Simulation.runSeed(seed, hasMoves, _ -> {})
                         .eventCounts()
                         .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
                 passedCount.incrementAndGet();

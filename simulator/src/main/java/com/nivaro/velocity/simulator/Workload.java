@@ -102,7 +102,7 @@ final class Workload {
             case 2, 3 -> new ReadAggregates(true, charge.merchant(), bounds);
             default -> new ReadEvent(charge.id(), charge.card(), bounds);
         };
-        clients.sendAttempt(read, clients.pickNodeId(), READ_TIMEOUT_MILLIS, _ -> {});
+        clients.sendAttempt(read, clients.pickNodeId(read), READ_TIMEOUT_MILLIS, _ -> {});
     }
 
     /** Picks one of the last few elements in most cases, and any element otherwise. */

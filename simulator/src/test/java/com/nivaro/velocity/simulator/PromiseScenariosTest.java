@@ -117,7 +117,7 @@ class PromiseScenariosTest {
                 scenario.simulation.waitUntil("all charges are acknowledged", scenario.simulation.clients::isIdle);
             }
             ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
-            for (int nodeId = 1; nodeId <= SimulatedCluster.NODE_COUNT; nodeId++) {
+            for (int nodeId = 1; nodeId <= scenario.cluster.getNodes().size(); nodeId++) {
                 assertThat(scenario.read(read, nodeId).values()).endsWith((long) chargeCount, 7L * chargeCount);
             }
         }
@@ -167,7 +167,7 @@ class PromiseScenariosTest {
             }
             scenario.runForMillis(3_000);
             Append charge = scenario.createCharge(20);
-            for (int nodeId = 1; nodeId <= SimulatedCluster.NODE_COUNT; nodeId++) {
+            for (int nodeId = 1; nodeId <= scenario.cluster.getNodes().size(); nodeId++) {
                 assertThat(scenario.sendOnce(charge, nodeId)).isInstanceOf(Refusal.class);
             }
 
@@ -190,7 +190,7 @@ class PromiseScenariosTest {
             assertThat(Scheduler.toWallMillis(scenario.simulation.scheduler.getNowNanos()) - answer.asOf())
                     .isBetween(0L, 20L);
             scenario.runForMillis(SimulatedCluster.SHORT_WINDOW_MILLIS + 20);
-            for (int nodeId = 1; nodeId <= SimulatedCluster.NODE_COUNT; nodeId++) {
+            for (int nodeId = 1; nodeId <= scenario.cluster.getNodes().size(); nodeId++) {
                 ReadAggregates read = new ReadAggregates(false, scenario.findKey(0), Bounds.LINEARIZABLE);
                 assertThat(scenario.read(read, nodeId).values()).containsExactly(0L, 0L, 2L, 120L);
             }

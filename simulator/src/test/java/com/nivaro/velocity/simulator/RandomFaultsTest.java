@@ -9,28 +9,49 @@ import org.junit.jupiter.api.Test;
 
 class RandomFaultsTest {
     private static final int SEED_COUNT = 100;
+    private static final int MOVE_SEED_COUNT = 40;
 
     @Test
     void keepsEveryInvariantAndReachesTheRecoveryPaths() {
-        Set<String> eventNames = new HashSet<>();
-        for (long seed = 1; seed <= SEED_COUNT; seed++) {
-            try {
-                eventNames.addAll(
-                        Simulation.runSeed(seed, _ -> {}).eventCounts().keySet());
-            } catch (InvariantViolation violation) {
-                throw new AssertionError("replay with: simulator/run " + seed, violation);
-            }
-        }
-        assertThat(eventNames).contains("checkpoint_transfers", "log_reads", "restored_disks", "wiped_disks");
+        assertThat(runSeeds(SEED_COUNT, false))
+                .contains("checkpoint_transfers", "log_reads", "restored_disks", "wiped_disks");
+    }
+
+    @Test
+    void keepsEveryInvariantWhileReplicasMove() {
+        assertThat(runSeeds(MOVE_SEED_COUNT, true))
+                .contains(
+                        "changed_targets",
+                        "completed_moves",
+                        "deleted_replicas",
+                        "destroyed_nodes",
+                        "same_zone_transfers");
     }
 
     @Test
     void replaysTheSameHistoryFromTheSameSeed() {
-        for (long seed = 1; seed <= 5; seed++) {
-            Simulation.Result first = Simulation.runSeed(seed, _ -> {});
-            assertThat(Simulation.runSeed(seed, _ -> {}).equals(first))
+        for (long seed = 1; seed <= 8; seed++) {
+            boolean hasMoves = seed > 5;
+            Simulation.Result first = Simulation.runSeed(seed, hasMoves, _ -> {});
+            assertThat(Simulation.runSeed(seed, hasMoves, _ -> {}).equals(first))
                     .as("seed %d", seed)
                     .isTrue();
         }
+    }
+
+    /** Returns the names of the events that occurred. */
+    private static Set<String> runSeeds(int seedCount, boolean hasMoves) {
+        Set<String> eventNames = new HashSet<>();
+        for (long seed = 1; seed <= seedCount; seed++) {
+            try {
+                eventNames.addAll(Simulation.runSeed(seed, hasMoves, _ -> {})
+                        .eventCounts()
+                        .keySet());
+            } catch (InvariantViolation violation) {
+                throw new AssertionError(
+                        "replay with: simulator/run " + (hasMoves ? "--moves " : "") + seed, violation);
+            }
+        }
+        return eventNames;
     }
 }

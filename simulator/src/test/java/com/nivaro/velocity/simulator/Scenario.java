@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
 final class Scenario implements AutoCloseable {
     static final long TIMEOUT_MILLIS = 100;
 
-    final Simulation simulation = new Simulation(ClusterSettings.DEFAULTS, new SplittableRandom(1));
-    final SimulatedCluster cluster = simulation.cluster;
-    final Network network = cluster.getNetwork();
+    final Simulation simulation;
+    final SimulatedCluster cluster;
+    final Network network;
 
     Scenario() {
         this(_ -> {});
@@ -34,6 +34,13 @@ final class Scenario implements AutoCloseable {
 
     /** Runs {@code preparation} before the nodes start. */
     Scenario(Consumer<SimulatedCluster> preparation) {
+        this(ClusterSettings.DEFAULTS, preparation);
+    }
+
+    Scenario(ClusterSettings settings, Consumer<SimulatedCluster> preparation) {
+        simulation = new Simulation(settings, new SplittableRandom(1));
+        cluster = simulation.cluster;
+        network = cluster.getNetwork();
         preparation.accept(cluster);
         cluster.getNodes().forEach(SimulatedNode::start);
         simulation.waitUntil("every node serves", cluster::isServing);

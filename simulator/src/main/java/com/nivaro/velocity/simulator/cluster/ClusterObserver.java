@@ -12,4 +12,10 @@ public interface ClusterObserver {
     void onEntryDurable(int nodeId, int partition, LogEntry entry);
 
     void onOwnerChanged(PartitionOwner owner);
+
+    /** Reports that a replica has a configuration entry in memory, before it is synced or sent. */
+    default void onConfigurationAppended(int partition) {}
+
+    /** Reports that the map lets the old replicas of {@code partition} be deleted. */
+    default void onMoveCompleted(int partition) {}
 }

@@ -7,8 +7,10 @@ import com.nivaro.velocity.raft.RaftOptions;
 import java.util.SplittableRandom;
 
 /**
- * The shape and limits of a simulated cluster of three nodes.
+ * The shape and limits of a simulated cluster.
  *
+ * @param initialNodeCount the nodes in the first map
+ * @param nodeCount these, and the spare machines that replicas can move to
  * @param maxShardCount each start of a node picks from 1 to this many shards
  * @param retainedEntryCount how many entries before its checkpoint a log keeps for a lagging peer
  */
@@ -17,10 +19,33 @@ public record ClusterSettings(
         int maxShardCount,
         int retainedEntryCount,
         RaftOptions raftOptions,
-        EngineOptions engineOptions) {
+        EngineOptions engineOptions,
+        int initialNodeCount,
+        int nodeCount) {
     /** Production limits, with one partition preferring each node. */
     public static final ClusterSettings DEFAULTS =
             new ClusterSettings(3, 1, Integer.MAX_VALUE, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS);
+
+    /** Describes three nodes without spares. */
+    public ClusterSettings(
+            int partitionCount,
+            int maxShardCount,
+            int retainedEntryCount,
+            RaftOptions raftOptions,
+            EngineOptions engineOptions) {
+        this(partitionCount, maxShardCount, retainedEntryCount, raftOptions, engineOptions, 3, 3);
+    }
+
+    public ClusterSettings withNodeCounts(int initialCount, int totalCount) {
+        return new ClusterSettings(
+                partitionCount,
+                maxShardCount,
+                retainedEntryCount,
+                raftOptions,
+                engineOptions,
+                initialCount,
+                totalCount);
+    }
 
     /** Picks limits that are often tiny, so that a short run reaches storage reads, flow control and transfers. */
     public static ClusterSettings createRandom(SplittableRandom random) {

@@ -2,8 +2,10 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.raft.RecoveredLog;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -13,8 +15,9 @@ import java.util.stream.IntStream;
 public final class Disk {
     private record Write(long sequence, Runnable effect) {}
 
-    private record Backup(long sequence, List<PartitionFiles> files) {}
+    private record Backup(long sequence, ClusterLayout layout, List<PartitionFiles> files) {}
 
+    private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SplittableRandom random;
     private final SimulatedNode node;
@@ -24,7 +27,11 @@ public final class Disk {
     /** By partition: whether data may be missing here and the replica has not been verified since. */
     private final boolean[] awaitsRepair;
 
+    /** By partition: whether the replica has been verified since its creation, and so may be a voter. */
+    private final boolean[] wasVerified;
+
     private Backup backup;
+    private ClusterLayout layout;
     private List<PartitionFiles> files;
     private long lastSequence;
     private long durableSequence;
@@ -33,15 +40,19 @@ public final class Disk {
     private long crashCount;
     private boolean isSyncing;
 
-    Disk(SimulatedNode node, Scheduler scheduler, SplittableRandom random, int partitionCount) {
+    Disk(SimulatedCluster cluster, SimulatedNode node, SplittableRandom random) {
+        this.cluster = cluster;
         this.node = node;
-        this.scheduler = scheduler;
         this.random = random;
+        scheduler = cluster.getScheduler();
+        layout = cluster.getLayout();
+        int partitionCount = layout.getPartitionCount();
+        wasVerified = new boolean[partitionCount];
         markedVerified = new boolean[partitionCount];
         awaitsRepair = new boolean[partitionCount];
-        files = createEmptyFiles();
-        backup = new Backup(0, createEmptyFiles());
-        Arrays.fill(awaitsRepair, true);
+        files = new ArrayList<>(createEmptyFiles());
+        backup = new Backup(0, layout, createEmptyFiles());
+        markForRepair();
     }
 
     public void setExtraSyncNanos(long nanos) {
@@ -50,21 +61,33 @@ public final class Disk {
 
     /** Returns whether losing another node's disk now would make two lost disks. */
     public boolean isAwaitingRepair() {
-        return IntStream.range(0, awaitsRepair.length).anyMatch(partition -> awaitsRepair[partition]);
+        return listHeldPartitions().stream().anyMatch(partition -> awaitsRepair[partition]);
+    }
+
+    /** Returns whether a replica here may need an answer from every voter. */
+    public boolean isAwaitingVerification() {
+        return isAwaitingRepair()
+                || listHeldPartitions().stream()
+                        .anyMatch(partition -> wasVerified[partition] && !markedVerified[partition]);
+    }
+
+    /** Returns whether the replica has synced {@code index}, or has lost data that it will recover before it votes. */
+    public boolean coversIndex(int partition, long index) {
+        return awaitsRepair[partition] || getFiles(partition).getLastIndex() >= index;
     }
 
     public void takeBackup() {
-        backup = new Backup(durableSequence, copyFiles(files));
+        backup = new Backup(durableSequence, layout, copyFiles(files));
     }
 
     /** Replaces the files of a stopped node by its last backup. */
     public void restoreBackup() {
-        replaceFiles(backup.sequence(), copyFiles(backup.files()));
+        replaceFiles(backup.sequence(), backup.layout(), copyFiles(backup.files()));
     }
 
-    /** Empties the disk of a stopped node. */
+    /** Empties the disk of a stopped node, which then starts with the initial map. */
     public void wipe() {
-        replaceFiles(0, createEmptyFiles());
+        replaceFiles(0, cluster.getMetadata().getInitialLayout(), createEmptyFiles());
     }
 
     /** Removes the marker of a stopped node, as a reboot does. */
@@ -77,12 +100,37 @@ public final class Disk {
         return files.get(partition);
     }
 
+    ClusterLayout getLayout() {
+        return layout;
+    }
+
+    void saveLayout(ClusterLayout newLayout) {
+        layout = newLayout;
+    }
+
+    /** Deletes a replica after its queued writes, and then runs {@code callback}. */
+    void submitDeletion(int partition, Runnable callback) {
+        submitWrite(() -> {
+            deleteReplica(partition);
+            cluster.countEvent("deleted_replicas");
+            callback.run();
+        });
+    }
+
+    /** Completes the deletions that a crash has interrupted. */
+    void deleteUnlistedReplicas() {
+        IntStream.range(0, files.size())
+                .filter(partition -> !layout.hasReplica(partition, node.getId()))
+                .forEach(this::deleteReplica);
+    }
+
     long getExtraSyncNanos() {
         return extraSyncNanos;
     }
 
     void setVerified(int partition, boolean isVerified) {
         markedVerified[partition] = isVerified;
+        wasVerified[partition] |= isVerified;
         awaitsRepair[partition] &= !isVerified;
     }
 
@@ -117,6 +165,20 @@ public final class Disk {
         unsyncedWrites.clear();
     }
 
+    private void deleteReplica(int partition) {
+        files.set(partition, new PartitionFiles());
+        markedVerified[partition] = false;
+        wasVerified[partition] = false;
+    }
+
+    private void markForRepair() {
+        listHeldPartitions().forEach(partition -> awaitsRepair[partition] = true);
+    }
+
+    private List<Integer> listHeldPartitions() {
+        return cluster.getLayout().getPartitions(node.getId(), 0, 1);
+    }
+
     private void startSync() {
         long sequence = lastSequence;
         long latencyNanos = random.nextLong(200_000, random.nextInt(20) == 0 ? 8 * MILLISECOND : MILLISECOND);
@@ -148,13 +210,14 @@ public final class Disk {
         });
     }
 
-    private void replaceFiles(long sequence, List<PartitionFiles> newFiles) {
+    private void replaceFiles(long sequence, ClusterLayout newLayout, List<PartitionFiles> newFiles) {
         if (node.isRunning()) {
             throw new IllegalStateException("node id=%d must be stopped first".formatted(node.getId()));
         }
-        files = newFiles;
+        files = new ArrayList<>(newFiles);
+        layout = newLayout;
         durableSequence = sequence;
-        Arrays.fill(awaitsRepair, true);
+        markForRepair();
     }
 
     private List<PartitionFiles> createEmptyFiles() {

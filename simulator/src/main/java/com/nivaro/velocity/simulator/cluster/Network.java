@@ -6,10 +6,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.IntPredicate;
 
 /** The one-way links between nodes. A healthy link is ordered and takes about a millisecond. */
 public final class Network {
-    private static final int NODE_ID_LIMIT = SimulatedCluster.NODE_COUNT + 1;
     private static final int REPLAY_LENGTH = 600;
 
     /** One direction between two nodes. */
@@ -24,13 +24,16 @@ public final class Network {
 
     private final SimulatedCluster cluster;
     private final SplittableRandom random;
-    private final Link[] links = new Link[NODE_ID_LIMIT * NODE_ID_LIMIT];
+    private final int nodeIdLimit;
+    private final Link[] links;
     private final List<SentFrames> sentFrames = new ArrayList<>();
     private double disorderProbability;
 
     Network(SimulatedCluster cluster, SplittableRandom random) {
         this.cluster = cluster;
         this.random = random;
+        nodeIdLimit = cluster.getSettings().nodeCount() + 1;
+        links = new Link[nodeIdLimit * nodeIdLimit];
         Arrays.setAll(links, _ -> new Link());
     }
 
@@ -55,14 +58,29 @@ public final class Network {
     }
 
     public void isolateNode(int nodeId) {
-        for (int peerId : SimulatedCluster.listPeerIds(nodeId)) {
+        for (int peerId : cluster.listPeerIds(nodeId)) {
             cutLink(nodeId, peerId);
             cutLink(peerId, nodeId);
         }
     }
 
+    /** Cuts every link between the nodes that satisfy {@code isOnFirstSide} and the others. */
+    public void splitNodes(IntPredicate isOnFirstSide) {
+        for (int nodeId = 1; nodeId < nodeIdLimit; nodeId++) {
+            for (int peerId : cluster.listPeerIds(nodeId)) {
+                if (isOnFirstSide.test(nodeId) != isOnFirstSide.test(peerId)) {
+                    cutLink(nodeId, peerId);
+                }
+            }
+        }
+    }
+
+    public void healAllNodes() {
+        cluster.getNodes().forEach(node -> healNode(node.getId()));
+    }
+
     public void healNode(int nodeId) {
-        for (int peerId : SimulatedCluster.listPeerIds(nodeId)) {
+        for (int peerId : cluster.listPeerIds(nodeId)) {
             healLink(nodeId, peerId);
             healLink(peerId, nodeId);
         }
@@ -137,6 +155,6 @@ public final class Network {
     }
 
     private Link getLink(int fromNodeId, int toNodeId) {
-        return links[fromNodeId * NODE_ID_LIMIT + toNodeId];
+        return links[fromNodeId * nodeIdLimit + toNodeId];
     }
 }

@@ -75,6 +75,10 @@ final class PartitionFiles {
                 isDamaged ? RecoveredLog.Condition.LOST : condition);
     }
 
+    long getLastIndex() {
+        return Math.max(checkpoint.point().index(), getEndIndex() - 1);
+    }
+
     private long getEndIndex() {
         return firstIndex + entries.size();
     }

@@ -15,10 +15,8 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.IntStream;
 
-/** Three nodes in three zones, numbered from 1. Everything random in it derives from one generator. */
+/** Nodes numbered from 1, in three zones in turn. Everything random in it derives from one generator. */
 public final class SimulatedCluster implements AutoCloseable {
-    public static final int NODE_COUNT = 3;
-
     /** The short window expires events during a run; the long one keeps them all. */
     public static final long SHORT_WINDOW_MILLIS = 700;
 
@@ -58,7 +56,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final ClusterSettings settings;
     private final SplittableRandom random;
     private final ClusterObserver observer;
-    private final ClusterLayout layout;
+    private final SimulatedMetadata metadata;
     private final Network network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
@@ -70,28 +68,45 @@ public final class SimulatedCluster implements AutoCloseable {
         this.settings = settings;
         this.random = random;
         this.observer = observer;
-        List<NodeAddress> addresses = IntStream.rangeClosed(1, NODE_COUNT)
-                .mapToObj(id -> new NodeAddress(id, "zone" + id, "node" + id, 1))
+        List<NodeAddress> addresses = IntStream.rangeClosed(1, settings.initialNodeCount())
+                .mapToObj(SimulatedCluster::createAddress)
                 .toList();
-        layout = new ClusterLayout(new UUID(0, 1), settings.partitionCount(), addresses);
+        metadata = new SimulatedMetadata(
+                this, new ClusterLayout(new UUID(0, 1), settings.partitionCount(), addresses), random.split());
         network = new Network(this, random.split());
-        addresses.forEach(address -> nodes.add(new SimulatedNode(this, address.id())));
+        IntStream.rangeClosed(1, settings.nodeCount()).forEach(id -> nodes.add(new SimulatedNode(this, id)));
+    }
+
+    public static int getZoneIndex(int nodeId) {
+        return (nodeId - 1) % ClusterLayout.ZONE_COUNT;
+    }
+
+    static NodeAddress createAddress(int nodeId) {
+        return new NodeAddress(nodeId, "zone" + (getZoneIndex(nodeId) + 1), "node" + nodeId, 1);
     }
 
     public static SchemaDescriptor.Stream getStream() {
         return SCHEMA.getDescriptor().streams().getFirst();
     }
 
-    public static List<Integer> listPeerIds(int nodeId) {
-        return List.of(nodeId % NODE_COUNT + 1, (nodeId + 1) % NODE_COUNT + 1);
+    public List<Integer> listPeerIds(int nodeId) {
+        return IntStream.rangeClosed(1, nodes.size())
+                .filter(id -> id != nodeId)
+                .boxed()
+                .toList();
     }
 
     public Scheduler getScheduler() {
         return scheduler;
     }
 
+    public SimulatedMetadata getMetadata() {
+        return metadata;
+    }
+
+    /** Returns the newest map, which the nodes may not have yet. */
     public ClusterLayout getLayout() {
-        return layout;
+        return metadata.getLayout();
     }
 
     public Network getNetwork() {
@@ -106,8 +121,35 @@ public final class SimulatedCluster implements AutoCloseable {
         return nodes.get(nodeId - 1);
     }
 
+    /** Returns the nodes in the newest map. */
+    public List<SimulatedNode> listMembers() {
+        return getLayout().getNodes().stream().map(node -> getNode(node.id())).toList();
+    }
+
+    public List<SimulatedNode> listHolders(int partition) {
+        return getLayout().getHolders(partition).stream()
+                .map(node -> getNode(node.id()))
+                .toList();
+    }
+
+    public boolean isHolder(SimulatedNode node) {
+        return !getLayout().getPartitions(node.getId(), 0, 1).isEmpty();
+    }
+
+    /** Returns whether a replica that lost its marker would wait for a destroyed node, and so for the operator. */
+    public boolean hasDestroyedHolder() {
+        return nodes.stream().anyMatch(node -> node.isDestroyed() && isHolder(node));
+    }
+
+    /** Returns whether the other replicas can replace {@code node} unaided. */
+    public boolean canDestroyNode(SimulatedNode node) {
+        return !hasDestroyedHolder()
+                && listPeerIds(node.getId()).stream()
+                        .noneMatch(peerId -> getNode(peerId).getDisk().isAwaitingVerification());
+    }
+
     public boolean isServing() {
-        return nodes.stream().allMatch(SimulatedNode::isServing);
+        return listMembers().stream().allMatch(SimulatedNode::isServing);
     }
 
     /** Returns the owner in the highest epoch that a running node knows, or else the preferred owner. */
@@ -117,7 +159,7 @@ public final class SimulatedCluster implements AutoCloseable {
                 .filter(owner -> owner.partition() == partition)
                 .max(Comparator.comparingLong(PartitionOwner::epoch))
                 .map(PartitionOwner::nodeId)
-                .orElse(layout.getPreferredOwner(partition).id()));
+                .orElse(getLayout().getPreferredOwner(partition).id()));
     }
 
     /** Counts an occurrence, so that a run can show which paths it reached. */

@@ -3,7 +3,10 @@ package com.nivaro.velocity.simulator.cluster;
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
 import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.ShardStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -19,13 +22,13 @@ public final class SimulatedNode {
     private long clockOffsetMillis;
     private boolean isPaused;
     private boolean hasFullDisk;
+    private boolean isDestroyed;
 
     SimulatedNode(SimulatedCluster cluster, int id) {
         this.cluster = cluster;
         this.id = id;
         random = cluster.splitRandom();
-        disk = new Disk(
-                this, cluster.getScheduler(), random, cluster.getLayout().getPartitionCount());
+        disk = new Disk(cluster, this, random);
     }
 
     public int getId() {
@@ -40,12 +43,13 @@ public final class SimulatedNode {
         return !shards.isEmpty();
     }
 
-    /** Starts the process, unless it is running. */
+    /** Starts the process, unless it is running or the machine is destroyed. */
     public void start() {
-        if (isRunning()) {
+        if (isRunning() || isDestroyed) {
             return;
         }
         disk.checkMarker();
+        disk.deleteUnlistedReplicas();
         int shardCount = 1 + random.nextInt(cluster.getSettings().maxShardCount());
         for (int index = 0; index < shardCount; index++) {
             shards.add(new SimulatedShard(cluster, this, index, shardCount));
@@ -56,7 +60,7 @@ public final class SimulatedNode {
     public void kill() {
         if (isRunning()) {
             stopProcess();
-            for (int peerId : SimulatedCluster.listPeerIds(id)) {
+            for (int peerId : cluster.listPeerIds(id)) {
                 cluster.getScheduler()
                         .schedule(random.nextLong(MILLISECOND, 3 * MILLISECOND), () -> resetConnection(peerId));
             }
@@ -67,6 +71,16 @@ public final class SimulatedNode {
     public void cutPower() {
         stopProcess();
         disk.dropMarker();
+    }
+
+    public boolean isDestroyed() {
+        return isDestroyed;
+    }
+
+    /** A destroyed machine is silent, and does not start. */
+    public void setDestroyed(boolean destroyed) {
+        isDestroyed = destroyed;
+        stopProcess();
     }
 
     /** Tells {@code peerId} that its connection from this node was reset, unless the link is cut. */
@@ -102,6 +116,12 @@ public final class SimulatedNode {
         return isRunning() && shards.stream().allMatch(shard -> shard.getShard().isServing());
     }
 
+    public List<ShardStatus.Replica> getReplicaStatuses() {
+        return shards.stream()
+                .flatMap(shard -> shard.getShard().getStatus().replicas().stream())
+                .toList();
+    }
+
     /** Returns the owners that this node knows. */
     public List<PartitionOwner> getOwners() {
         return shards.stream()
@@ -112,8 +132,22 @@ public final class SimulatedNode {
     /** Passes a client's frame, with its length prefix, to the shard of {@code partition}, if the process runs. */
     public void receiveRequest(int partition, byte[] frame) {
         if (isRunning()) {
-            SimulatedShard host = shards.get(cluster.getLayout().getShardIndex(partition, getId(), shards.size()));
+            SimulatedShard host = shards.get(disk.getLayout().getShardIndex(partition, getId(), shards.size()));
             host.submitInput(shard -> SimulatedShard.forEachFrame(frame, body -> shard.receiveRequest(host, body)));
+        }
+    }
+
+    List<ReplicaReport> getReplicaReports() {
+        return shards.stream()
+                .flatMap(shard -> shard.getShard().getReplicaReports().stream())
+                .toList();
+    }
+
+    /** Stores a newer map and passes it to the shards, if the process runs. */
+    void receiveLayout(ClusterLayout layout) {
+        if (isRunning() && layout.getVersion() > disk.getLayout().getVersion()) {
+            disk.saveLayout(layout);
+            shards.forEach(SimulatedShard::submitLayout);
         }
     }
 

@@ -1,19 +1,20 @@
 package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.engine.ClientSession;
-import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardConfig;
 import com.nivaro.velocity.engine.ShardHost;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +29,12 @@ final class SimulatedShard implements ShardHost, ClientSession {
     private final int shardIndex;
     private final SplittableRandom random;
     private final long monotonicOffsetNanos;
-    private final ByteWriter[] peerBuffers = new ByteWriter[SimulatedCluster.NODE_COUNT + 1];
+    private final ByteWriter[] peerBuffers;
     private final ByteWriter[] shardBuffers;
     private final ByteWriter responseBuffer = new ByteWriter();
     private final ArrayDeque<Consumer<Shard>> inputs = new ArrayDeque<>();
+    private final Set<Integer> runningPartitions = new TreeSet<>();
+    private final Set<Integer> closingPartitions = new TreeSet<>();
     private final Shard shard;
     private long wakeUpNanos = NOT_SCHEDULED;
     private boolean isRunning = true;
@@ -43,23 +46,21 @@ final class SimulatedShard implements ShardHost, ClientSession {
         scheduler = cluster.getScheduler();
         random = cluster.splitRandom();
         monotonicOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
+        peerBuffers = new ByteWriter[cluster.getSettings().nodeCount() + 1];
         shardBuffers = new ByteWriter[shardCount];
         Arrays.setAll(peerBuffers, _ -> new ByteWriter());
         Arrays.setAll(shardBuffers, _ -> new ByteWriter());
-        List<RecoveredPartition> partitions = new ArrayList<>();
-        for (int partition : cluster.getLayout().getPartitions(node.getId(), shardIndex, shardCount)) {
-            partitions.add(new SimulatedStorage(cluster, node, this, partition).recoverPartition());
-        }
         ClusterSettings settings = cluster.getSettings();
         ShardConfig config = new ShardConfig(
-                cluster.getLayout(),
+                node.getDisk().getLayout(),
                 node.getId(),
                 shardIndex,
                 shardCount,
                 random.nextLong(),
                 settings.raftOptions(),
                 settings.engineOptions());
-        shard = new Shard(config, this, partitions);
+        shard = new Shard(config, this, List.of());
+        adoptLayout();
         wakeUpSoon();
     }
 
@@ -88,6 +89,10 @@ final class SimulatedShard implements ShardHost, ClientSession {
     void submitInput(Consumer<Shard> input) {
         inputs.add(input);
         wakeUpSoon();
+    }
+
+    void submitLayout() {
+        submitInput(_ -> adoptLayout());
     }
 
     void submitFrames(byte[] frames) {
@@ -144,6 +149,30 @@ final class SimulatedShard implements ShardHost, ClientSession {
     @Override
     public void addCounters(Map<String, Long> counters) {
         counters.put("shard_count", 1L);
+    }
+
+    /** Adds and removes replicas to match the stored map. A replica returns only after its files are deleted. */
+    private void adoptLayout() {
+        ClusterLayout layout = node.getDisk().getLayout();
+        shard.updateLayout(layout);
+        List<Integer> partitions = layout.getPartitions(node.getId(), shardIndex, shardBuffers.length);
+        for (int partition : List.copyOf(runningPartitions)) {
+            if (!partitions.contains(partition)) {
+                runningPartitions.remove(partition);
+                closingPartitions.add(partition);
+                shard.removeReplica(
+                        partition,
+                        () -> node.getDisk().submitDeletion(partition, () -> {
+                            closingPartitions.remove(partition);
+                            submitLayout();
+                        }));
+            }
+        }
+        for (int partition : partitions) {
+            if (!closingPartitions.contains(partition) && runningPartitions.add(partition)) {
+                shard.addReplica(new SimulatedStorage(cluster, node, this, partition).recoverPartition());
+            }
+        }
     }
 
     private void wakeUpAt(long nanos) {

@@ -48,6 +48,9 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
 
     @Override
     public long appendEntry(LogEntry entry) {
+        if (entry.isConfiguration()) {
+            cluster.getObserver().onConfigurationAppended(partition);
+        }
         return disk.submitWrite(() -> {
             files.appendEntry(entry);
             cluster.getObserver().onEntryDurable(node.getId(), partition, entry);
@@ -119,6 +122,9 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             }
             files.checkpoint = checkpoint;
             cluster.countEvent("checkpoint_transfers");
+            if (SimulatedCluster.getZoneIndex(sourceNodeId) == SimulatedCluster.getZoneIndex(node.getId())) {
+                cluster.countEvent("same_zone_transfers");
+            }
             return () -> callback.accept(restoreState());
         });
     }

@@ -20,7 +20,9 @@ public final class History {
     private record PartitionEpoch(int partition, long epoch) {}
 
     private final List<Exchange> exchanges = new ArrayList<>();
-    private final Map<LoggedIdentity, Integer> durableNodeMasks = new HashMap<>();
+    private final Map<LoggedIdentity, Integer> durableZoneMasks = new HashMap<>();
+    private final Map<LoggedIdentity, Long> logIndexes = new HashMap<>();
+    private final Map<Integer, Long> acknowledgedIndexes = new HashMap<>();
     private final Map<PartitionEpoch, Integer> ownerNodeIds = new HashMap<>();
 
     /** Returns the exchanges in the order of their answers. */
@@ -33,6 +35,11 @@ public final class History {
         return ownerNodeIds.size();
     }
 
+    /** Returns the highest log index that holds an acknowledged write. */
+    public long getAcknowledgedIndex(int partition) {
+        return acknowledgedIndexes.getOrDefault(partition, 0L);
+    }
+
     public void addExchange(Exchange exchange) {
         exchanges.add(exchange);
         if (exchange.operation() instanceof Append append && exchange.response() instanceof Appended answer) {
@@ -42,13 +49,12 @@ public final class History {
         }
     }
 
-    public void addDurableEntry(int nodeId, int partition, LogEntry entry) {
-        WireFormat.forEachIdentity(
-                entry.payload(),
-                identity -> durableNodeMasks.merge(
-                        new LoggedIdentity(partition, entry.epoch(), identity),
-                        1 << nodeId,
-                        (left, right) -> left | right));
+    public void addDurableEntry(int zoneIndex, int partition, LogEntry entry) {
+        WireFormat.forEachIdentity(entry.payload(), identity -> {
+            LoggedIdentity logged = new LoggedIdentity(partition, entry.epoch(), identity);
+            durableZoneMasks.merge(logged, 1 << zoneIndex, (left, right) -> left | right);
+            logIndexes.merge(logged, entry.index(), Math::min);
+        });
     }
 
     public void addOwner(PartitionOwner owner) {
@@ -58,9 +64,11 @@ public final class History {
     }
 
     private void checkDurability(int identity, Position position, Exchange exchange) {
-        int nodeMask =
-                durableNodeMasks.getOrDefault(new LoggedIdentity(position.partition(), position.epoch(), identity), 0);
+        LoggedIdentity logged = new LoggedIdentity(position.partition(), position.epoch(), identity);
+        acknowledgedIndexes.merge(position.partition(), logIndexes.getOrDefault(logged, 0L), Math::max);
         Invariant.P2_DURABLE_IN_TWO_ZONES.check(
-                Integer.bitCount(nodeMask) >= 2, "acknowledged before two zones had synced it", exchange);
+                Integer.bitCount(durableZoneMasks.getOrDefault(logged, 0)) >= 2,
+                "acknowledged before two zones had synced it",
+                exchange);
     }
 }

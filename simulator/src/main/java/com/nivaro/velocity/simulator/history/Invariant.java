@@ -12,6 +12,8 @@ public enum Invariant {
     P1_REFUNDS_WITHIN_CHARGE,
     /** At the instant of an acknowledgement, the write has been synced in two zones. */
     P2_DURABLE_IN_TWO_ZONES,
+    /** When a move is complete, the remaining replicas have synced every acknowledged write in two zones. */
+    P2_DURABLE_AFTER_MOVE,
     /** An acknowledged event is still stored at the end, and a stored event was submitted. */
     P3_ACKNOWLEDGED_IS_STORED,
     /** A merchant's values are those of the events at the source positions that the answer lists. */
@@ -33,7 +35,7 @@ public enum Invariant {
     NO_UNEXPECTED_ERROR,
     /** No node throws, as it does when one of its own invariants fails. */
     NO_CRASH,
-    /** After the faults end, every node serves and every request gets a definite answer. */
+    /** After the faults end, every move completes, every node serves and every request gets a definite answer. */
     LIVENESS;
 
     /** Throws a {@link InvariantViolation} unless {@code holds}; {@code evidence} is printed with it. */
