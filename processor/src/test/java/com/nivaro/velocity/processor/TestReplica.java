@@ -131,6 +131,14 @@ final class TestReplica implements AutoCloseable {
         state.completeCheckpoint();
     }
 
+    /** Returns the size of the window chunks that a restart would replay. */
+    long getWindowChunkBytes() {
+        return segments.stream()
+                .flatMap(segment -> segment.chunks().stream())
+                .mapToLong(chunk -> chunk.length)
+                .sum();
+    }
+
     /** Discards the memory, restores the last completed checkpoint and applies the log after it. */
     void restartReplica(long hashSeed) {
         state.close();
