@@ -168,7 +168,9 @@ final class ApplyBenchmark implements AnswerSink {
         int cardOffset = requests.getSize();
         do {
             requests.truncate(cardOffset);
-            PackedText.write(requests, Long.toString(4_000_000_000_000_000L + drawSkewedRank(CARD_COUNT)));
+            // A sensitive value reaches a node as a hash in the form of a UUID.
+            long card = drawSkewedRank(CARD_COUNT);
+            PackedText.write(requests, new UUID(card, card * 0x9E3779B97F4A7C15L).toString());
         } while (ClusterLayout.findPartition(
                         requests.getArray(), cardOffset, requests.getSize() - cardOffset, PARTITION_COUNT)
                 != partition);

@@ -11,20 +11,21 @@ import com.nivaro.velocity.protocol.ByteWriter;
  * The layout of a hash table slot.
  *
  * <pre>
- *  0: tag       | hash: 32 | key bytes 8 to 10: 24 | key length + 1: 8 |, or 0 if the slot is empty
- *  8: key bytes 0 to 7
- * 16: the key's {@link EntrySequence}
+ *  0: tag       | hash: 32 | key bytes 16 to 18: 24 | key length + 1: 8 |, or 0 if the slot is empty
+ *  8: key bytes 0 to 15
+ * 24: the key's {@link EntrySequence}
  * </pre>
  *
- * A key of more than 11 bytes is in a block of its own. Its tag is {@code | hash: 32 | length: 24 | 255 |}, followed by
- * the block's handle.
+ * A UUID and the hash of a sensitive value fit. A key of more than 19 bytes is in a block of its own. Its tag is {@code
+ * | hash: 32 | length: 24 | 255 |}, followed by the block's handle.
  */
 final class KeySlot {
-    static final int BYTES = 32;
-    static final int SEQUENCE_OFFSET = 16;
+    static final int BYTES = 40;
+    static final int SEQUENCE_OFFSET = 24;
 
     private static final int KEY_OFFSET = 8;
-    private static final int MAX_INLINE_KEY_BYTES = 11;
+    private static final int KEY_FIELD_BYTES = SEQUENCE_OFFSET - KEY_OFFSET;
+    private static final int MAX_INLINE_KEY_BYTES = KEY_FIELD_BYTES + 3;
     private static final int EXTERNAL_KEY = 0xFF;
 
     private KeySlot() {}
@@ -32,7 +33,7 @@ final class KeySlot {
     static long encodeTag(int hash, byte[] array, int offset, int length) {
         long keyBits = length > MAX_INLINE_KEY_BYTES
                 ? (long) length << 8 | EXTERNAL_KEY
-                : readWord(array, offset + Long.BYTES, length - Long.BYTES) << 8 | (length + 1);
+                : readWord(array, offset + KEY_FIELD_BYTES, length - KEY_FIELD_BYTES) << 8 | (length + 1);
         return (long) hash << 32 | keyBits;
     }
 
@@ -55,7 +56,9 @@ final class KeySlot {
     static boolean hasKey(long slot, byte[] array, int offset, int length) {
         long content = getLong(slot + KEY_OFFSET);
         if (length <= MAX_INLINE_KEY_BYTES) {
-            return content == readWord(array, offset, length);
+            return content == readWord(array, offset, length)
+                    && getLong(slot + KEY_OFFSET + Long.BYTES)
+                            == readWord(array, offset + Long.BYTES, length - Long.BYTES);
         }
         for (int index = 0; index < length; index += Long.BYTES) {
             if (getLong(getAddress(content) + index) != readWord(array, offset + index, length - index)) {
@@ -71,6 +74,7 @@ final class KeySlot {
                 : Words.createBlock(array, offset, length, blocks);
         putLong(slot, tag);
         putLong(slot + KEY_OFFSET, content);
+        putLong(slot + KEY_OFFSET + Long.BYTES, readWord(array, offset + Long.BYTES, length - Long.BYTES));
     }
 
     /** Writes the {@code i32} hash, the {@code var} length and the bytes of a slot's key. */
@@ -82,7 +86,10 @@ final class KeySlot {
         if (hasExternalKey(slot)) {
             Words.writeBlock(content, length, writer);
         } else {
-            writer.writeLong(content).writeInt((int) tag >>> 8).truncate(start + length);
+            writer.writeLong(content)
+                    .writeLong(getLong(slot + KEY_OFFSET + Long.BYTES))
+                    .writeInt((int) tag >>> 8)
+                    .truncate(start + length);
         }
     }
 

@@ -8,20 +8,20 @@ import com.nivaro.velocity.protocol.ByteWriter;
 
 /**
  * Maps keys to {@link EntrySequence} addresses by extendible hashing, so that growing or shrinking rehashes at most two
- * segments of 64 KiB. A hash's position selects the segment, and its low bits start linear probing within it. An
+ * segments of 64 KiB. A hash's position selects the segment, and its mixed bits start linear probing within it. An
  * address is valid until the next insertion or sweep.
  */
 final class KeyTable {
     static final long NOT_FOUND = 0;
 
-    private static final int MIN_SEGMENT_BYTES = 8 * KeySlot.BYTES;
+    private static final int MIN_SEGMENT_BYTES = 256;
     private static final int MAX_SEGMENT_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
 
     /** Freeing a key's block can take several cache misses, so a sweep stops soon after this many keys. */
     private static final int REMOVALS_PER_SWEEP = 128;
 
-    /** Always two cache lines, which cover most probe sequences. */
-    private static final int PREFETCHED_BYTES = 3 * KeySlot.BYTES;
+    /** Two cache lines, or rarely three, which cover most probe sequences. */
+    private static final int PREFETCHED_BYTES = 2 * KeySlot.BYTES;
 
     private final SlabAllocator allocator;
     private final BlockCache blocks;
@@ -32,6 +32,9 @@ final class KeyTable {
 
     /** Common to all segments; less than the maximum only while there is one. */
     private int segmentBytes;
+
+    /** The number of whole slots in {@link #segmentBytes}. */
+    private int slotCount;
 
     private long keyCount;
 
@@ -51,7 +54,7 @@ final class KeyTable {
             return;
         }
         for (int index = 0; index < hashCount; index++) {
-            int homeOffset = Math.min(getHomeOffset(hashes[index]), segmentBytes - PREFETCHED_BYTES);
+            int homeOffset = Math.min(getHomeOffset(hashes[index]), getEndOffset() - PREFETCHED_BYTES);
             prefetcher.queueRange(directory.getAddress(getPosition(hashes[index])) + homeOffset, PREFETCHED_BYTES);
         }
     }
@@ -90,7 +93,7 @@ final class KeyTable {
     /** Inserts an absent key and returns its uninitialized sequence. */
     long insertKey(int hash, byte[] array, int keyOffset, int length) {
         if (keyCount == 0) {
-            segmentBytes = MIN_SEGMENT_BYTES;
+            setSegmentBytes(MIN_SEGMENT_BYTES);
             directory.installSegment(0, 0, segmentBytes);
         }
         while (directory.getKeyCount(getPosition(hash)) >= getMaxKeysPerSegment()) {
@@ -110,7 +113,7 @@ final class KeyTable {
         long endPosition = directory.getFirstPosition(position) + directory.getPositionCount(position);
         long address = directory.getAddress(position);
         int removedCount = 0;
-        for (int offset = 0; offset < segmentBytes && removedCount < REMOVALS_PER_SWEEP; offset += KeySlot.BYTES) {
+        for (int offset = 0; offset < getEndOffset() && removedCount < REMOVALS_PER_SWEEP; offset += KeySlot.BYTES) {
             long slot = address + offset;
             while (KeySlot.isExpired(slot, cutoff)) {
                 sequences.freeEntries(slot + KeySlot.SEQUENCE_OFFSET);
@@ -137,7 +140,7 @@ final class KeyTable {
             return SegmentDirectory.POSITION_COUNT;
         }
         long address = directory.getAddress(position);
-        for (long slot = address; slot < address + segmentBytes; slot += KeySlot.BYTES) {
+        for (long slot = address; slot < address + getEndOffset(); slot += KeySlot.BYTES) {
             if (getTag(slot) != 0) {
                 KeySlot.writeKey(slot, writer);
             }
@@ -145,20 +148,30 @@ final class KeyTable {
         return directory.getFirstPosition(position) + directory.getPositionCount(position);
     }
 
-    private int getMaxKeysPerSegment() {
-        return segmentBytes / KeySlot.BYTES * 3 / 4;
+    private void setSegmentBytes(int byteCount) {
+        segmentBytes = byteCount;
+        slotCount = byteCount / KeySlot.BYTES;
     }
 
+    private int getEndOffset() {
+        return slotCount * KeySlot.BYTES;
+    }
+
+    private int getMaxKeysPerSegment() {
+        return slotCount * 3 / 4;
+    }
+
+    /** The keys of a segment share the high bits of their hashes, so a multiplication moves the low bits up. */
     private int getHomeOffset(int hash) {
-        return wrapOffset(hash * KeySlot.BYTES);
+        return (int) ((Integer.toUnsignedLong(hash * 0x9E3779B9) * slotCount) >>> Integer.SIZE) * KeySlot.BYTES;
     }
 
     private int getNextOffset(int offset) {
-        return wrapOffset(offset + KeySlot.BYTES);
+        return offset + KeySlot.BYTES == getEndOffset() ? 0 : offset + KeySlot.BYTES;
     }
 
-    private int wrapOffset(int offset) {
-        return offset & (segmentBytes - 1);
+    private int getProbeDistance(int fromOffset, int toOffset) {
+        return toOffset >= fromOffset ? toOffset - fromOffset : toOffset - fromOffset + getEndOffset();
     }
 
     private long claimSlot(int hash) {
@@ -177,7 +190,7 @@ final class KeyTable {
         KeySlot.clearSlot(address + emptyOffset);
         for (int offset = getNextOffset(emptyOffset); getTag(address + offset) != 0; offset = getNextOffset(offset)) {
             int homeOffset = getHomeOffset(getHash(getTag(address + offset)));
-            if (wrapOffset(offset - homeOffset) >= wrapOffset(offset - emptyOffset)) {
+            if (getProbeDistance(homeOffset, offset) >= getProbeDistance(emptyOffset, offset)) {
                 KeySlot.moveSlot(address + offset, address + emptyOffset);
                 emptyOffset = offset;
             }
@@ -186,9 +199,9 @@ final class KeyTable {
 
     private void growSegment(long firstPosition) {
         long handle = directory.getHandle(firstPosition);
-        int previousBytes = segmentBytes;
+        int previousBytes = getEndOffset();
         if (segmentBytes < MAX_SEGMENT_BYTES) {
-            segmentBytes *= 2;
+            setSegmentBytes(2 * segmentBytes);
             directory.installSegment(0, 0, segmentBytes);
         } else {
             int depth = directory.getDepth(firstPosition) + 1;
@@ -211,8 +224,8 @@ final class KeyTable {
         long handle = directory.getHandle(firstPosition);
         long siblingHandle = directory.getHandle(siblingPosition);
         directory.installSegment(Math.min(firstPosition, siblingPosition), depth - 1, segmentBytes);
-        rehashSegment(handle, segmentBytes);
-        rehashSegment(siblingHandle, segmentBytes);
+        rehashSegment(handle, getEndOffset());
+        rehashSegment(siblingHandle, getEndOffset());
     }
 
     /** Moves the keys of a segment that has left the directory to its replacements, and frees it. */
