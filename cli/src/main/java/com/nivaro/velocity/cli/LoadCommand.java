@@ -4,6 +4,7 @@ import com.nivaro.velocity.testkit.load.LoadOptions;
 import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.load.Workload;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadFactory;
@@ -21,6 +22,9 @@ final class LoadCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "N", description = "Authorizations per second.")
     private @Nullable String rate;
 
+    @Option(names = "--zone", paramLabel = "Z", description = "Run clients of this zone only. Default: of every zone.")
+    private @Nullable String zone;
+
     @Mixin
     private WorkloadOptions workloadOptions = new WorkloadOptions();
 
@@ -30,8 +34,9 @@ final class LoadCommand implements Callable<Integer> {
     @Override
     public Integer call() throws InterruptedException {
         Workload workload = workloadOptions.loadWorkload(rate);
+        List<String> zones = zone == null ? cluster.getZones() : List.of(zone);
         Map<String, ThreadFactory> threadFactoryByZone =
-                cluster.getZones().stream().collect(Collectors.toMap(Function.identity(), cluster::getThreadFactory));
+                zones.stream().collect(Collectors.toMap(Function.identity(), cluster::getThreadFactory));
         LoadReport report = LoadRun.execute(
                 workload,
                 new LoadOptions(

@@ -105,7 +105,7 @@ final class Submitter {
         for (; count < MAX_BATCH_SIZE && (request = queue.poll()) != null; count++) {
             dispatcher.addRequest(request, nowNanos);
         }
-        eventLoop.recordWrites(dispatcher.getPool().flush());
+        eventLoop.writeDeferrable(dispatcher.getPool()::flush);
         return count == MAX_BATCH_SIZE ? nowNanos : Long.MAX_VALUE;
     }
 
