@@ -11,7 +11,8 @@ import java.util.List;
  * produced for this partition at some instant; the proof holds here once that delta is applied.
  */
 final class SecondaryFreshness implements Freshness {
-    private static final int MAX_WAITING_PROOFS = 8;
+    /** Covers the rounds that start while a delta is delivered, so that a read does not wait for a later one. */
+    private static final int MAX_WAITING_PROOFS = 32;
 
     private record Proof(long round, long sourceOffset, long lastSequence) {}
 
@@ -27,7 +28,7 @@ final class SecondaryFreshness implements Freshness {
         this.rounds = rounds;
         this.state = state;
         for (int source = 0; source < partitionCount; source++) {
-            waitingProofs.add(new ArrayDeque<>(MAX_WAITING_PROOFS));
+            waitingProofs.add(new ArrayDeque<>(0));
         }
         confirmedRounds = new long[partitionCount];
         Arrays.fill(confirmedRounds, NEVER);
@@ -37,18 +38,23 @@ final class SecondaryFreshness implements Freshness {
     void addProof(int source, long round, long sourceOffset, long lastSequence) {
         confirmSource(source);
         ArrayDeque<Proof> proofs = waitingProofs.get(source);
-        // After accepted data loss, an earlier proof can name deltas that will never arrive.
+        // A later proof replaces one of the same delta. After accepted data loss, an earlier proof can also name deltas
+        // that will never arrive.
         while (!proofs.isEmpty()
                 && proofs.getLast().round() < round
-                && proofs.getLast().lastSequence() > lastSequence) {
+                && proofs.getLast().lastSequence() >= lastSequence) {
             proofs.removeLast();
+        }
+        confirmedAtOffset = -1;
+        if (lastSequence <= state.getDeliveredSequence(source)) {
+            confirmProof(source, round, sourceOffset);
+            return;
         }
         if (proofs.size() == MAX_WAITING_PROOFS) {
             // The oldest proofs stay, so that a replica that always lags still confirms some.
             proofs.removeLast();
         }
         proofs.add(new Proof(round, sourceOffset, lastSequence));
-        confirmedAtOffset = -1;
     }
 
     @Override
@@ -84,8 +90,12 @@ final class SecondaryFreshness implements Freshness {
         ArrayDeque<Proof> proofs = waitingProofs.get(source);
         while (!proofs.isEmpty() && proofs.getFirst().lastSequence() <= state.getDeliveredSequence(source)) {
             Proof proof = proofs.removeFirst();
-            confirmedRounds[source] = Math.max(confirmedRounds[source], proof.round());
-            confirmedOffsets[source] = Math.max(confirmedOffsets[source], proof.sourceOffset());
+            confirmProof(source, proof.round(), proof.sourceOffset());
         }
+    }
+
+    private void confirmProof(int source, long round, long sourceOffset) {
+        confirmedRounds[source] = Math.max(confirmedRounds[source], round);
+        confirmedOffsets[source] = Math.max(confirmedOffsets[source], sourceOffset);
     }
 }

@@ -3,7 +3,6 @@ package com.nivaro.velocity.processor;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Timelines;
-import java.util.ArrayDeque;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -13,12 +12,10 @@ import org.jspecify.annotations.Nullable;
  * its {@linkplain Timelines timeline}, so the two are equal unless data loss has been accepted.
  */
 final class DeltaQueue {
-    private static final int MAX_SPARE_CHUNKS = 8;
-
     /** Indexed by chunk number modulo its length, which is a power of two. */
     private @Nullable DeltaChunk[] ring = new DeltaChunk[2];
 
-    private final ArrayDeque<DeltaChunk> spareChunks = new ArrayDeque<>();
+    private final DeltaChunkPool pool;
     private long trimmedIndex;
     private long trimmedSequence;
     private long lastIndex;
@@ -27,6 +24,10 @@ final class DeltaQueue {
 
     /** A snapshot may still read the chunks that end at or before this index, so they are not reused. */
     private long sharedIndex;
+
+    DeltaQueue(DeltaChunkPool pool) {
+        this.pool = pool;
+    }
 
     long getTrimmedSequence() {
         return trimmedSequence;
@@ -67,7 +68,7 @@ final class DeltaQueue {
         }
     }
 
-    /** Discards the deltas up to {@code sequence}, inclusive. */
+    /** Discards the deltas up to {@code sequence}, inclusive. An empty queue holds no chunk. */
     void trimDeltas(long sequence) {
         long targetIndex = findIndex(sequence);
         trimmedSequence = getSequence(targetIndex);
@@ -76,10 +77,10 @@ final class DeltaQueue {
             DeltaChunk chunk = getChunk(firstIndex);
             trimmedIndex = Math.min(targetIndex, DeltaChunk.getEndIndex(firstIndex));
             sizeBytes -= chunk.getSizeBytes(firstIndex, trimmedIndex);
-            if (trimmedIndex == DeltaChunk.getEndIndex(firstIndex)) {
+            if (trimmedIndex == DeltaChunk.getEndIndex(firstIndex) || trimmedIndex == lastIndex) {
                 ring[getRingIndex(firstIndex)] = null;
-                if (trimmedIndex > sharedIndex && spareChunks.size() < MAX_SPARE_CHUNKS) {
-                    spareChunks.push(chunk);
+                if (trimmedIndex > sharedIndex) {
+                    pool.releaseChunk(chunk);
                 }
             }
         }
@@ -87,7 +88,7 @@ final class DeltaQueue {
 
     /** Returns a queue for {@link #writeCheckpoint} on any thread. It shares all chunks but the one being filled. */
     DeltaQueue createSnapshot() {
-        DeltaQueue snapshot = new DeltaQueue();
+        DeltaQueue snapshot = new DeltaQueue(pool);
         snapshot.ring = ring.clone();
         if (lastIndex > trimmedIndex) {
             snapshot.ring[getRingIndex(lastIndex)] = getChunk(lastIndex).copyChunk();
@@ -150,6 +151,10 @@ final class DeltaQueue {
 
     /** Returns the highest index whose sequence number is at most {@code sequence}, and at least the trimmed index. */
     private long findIndex(long sequence) {
+        // Sequence numbers equal indexes unless data loss has been accepted.
+        if (lastSequence == lastIndex) {
+            return Math.clamp(sequence, trimmedIndex, lastIndex);
+        }
         long low = trimmedIndex;
         long high = lastIndex;
         while (low < high) {
@@ -180,8 +185,7 @@ final class DeltaQueue {
             }
             ring = grown;
         }
-        DeltaChunk chunk = spareChunks.isEmpty() ? new DeltaChunk() : spareChunks.pop();
-        chunk.clear();
+        DeltaChunk chunk = pool.acquireChunk();
         ring[getRingIndex(index)] = chunk;
         return chunk;
     }

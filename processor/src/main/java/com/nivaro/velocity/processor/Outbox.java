@@ -14,7 +14,8 @@ final class Outbox {
 
     Outbox(int partition, int partitionCount, long schemaVersion) {
         queues = new DeltaQueue[partitionCount];
-        Arrays.setAll(queues, destination -> new DeltaQueue());
+        DeltaChunkPool pool = new DeltaChunkPool();
+        Arrays.setAll(queues, destination -> new DeltaQueue(pool));
         batch.source = partition;
         batch.schemaVersion = schemaVersion;
     }

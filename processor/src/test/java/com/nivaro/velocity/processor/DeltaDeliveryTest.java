@@ -58,6 +58,18 @@ class DeltaDeliveryTest {
     }
 
     @Test
+    void reusesTheChunkOfAnEmptiedQueueAtAnyIndex() {
+        for (int sequence = 1; sequence <= 300; sequence++) {
+            Map<String, ?> fields = Map.of("merchant", "m");
+            replica.executeWrite(FrameType.APPEND, requests.encodeAppend("e" + sequence, "c", null, fields), NOW);
+            deliver(writeBatch(sequence - 1, 1000));
+            trim(sequence);
+            assertThat(replica.getState().getOutboxBytes()).isZero();
+        }
+        assertThat(readMerchantCount()).isEqualTo(300);
+    }
+
+    @Test
     void keepsALargeBacklogThroughTrimsAndARestart() {
         appendEvents(3000, Map.of("merchant", "m"));
         deliver(writeBatch(0, 10_000));
