@@ -27,7 +27,7 @@ final class DecisionCalls {
 
     private DecisionCalls() {}
 
-    /** Binds the idempotency key to the request in its own partition, then decides in the primary key's. */
+    /** Binds the idempotency key to the primary key in its own partition, then decides in the primary key's. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
         ClusterMetadata cluster = call.cluster();
         StreamCodec stream = cluster.getStream(streamName);
@@ -134,7 +134,7 @@ final class DecisionCalls {
         return new OutcomePage(outcomes, cursor.advance(outcomes).toString());
     }
 
-    private static DecisionResult readOwnOutcome(
+    static DecisionResult readOwnOutcome(
             ClusterMetadata cluster, StreamCodec stream, boolean replayed, ByteReader answer, int partition) {
         return readOutcome(cluster, stream, replayed, answer, partition)
                 .orElseThrow(() -> new MalformedDataException(
@@ -160,12 +160,15 @@ final class DecisionCalls {
         ByteBuffer idBytes = ByteBuffer.wrap(answer.readBytes(2 * Long.BYTES));
         UUID decisionId = new UUID(idBytes.getLong(), idBytes.getLong());
         Map<String, Object> values = stream.getFields().readValues(readLengthPrefixed(answer), new LinkedHashMap<>());
+        Map<String, Object> state =
+                stream.getStateFields().readValues(readLengthPrefixed(answer), new LinkedHashMap<>());
         return Optional.of(new DecisionResult(
                 approved,
                 reason,
                 decisionId,
                 replayed,
                 values,
+                state,
                 position,
                 time,
                 stream.getDecisionName(decisionIndex),

@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * @param decisionId the same on every replay; use it as the idempotency key of the payout
  * @param replayed false only for the attempt that executed the decision, whose answer can be lost
  * @param values the mutable fields after the update, as strings, longs and booleans by name
+ * @param state the primary key's state fields after the update, likewise
  * @param position where it was decided
  * @param time when it was decided, in epoch milliseconds
+ * @param idempotencyKey empty if the decision guarded an append
+ * @param eventId null for a decision on a key
  */
 public record DecisionResult(
         boolean approved,
@@ -21,6 +24,7 @@ public record DecisionResult(
         UUID decisionId,
         boolean replayed,
         Map<String, Object> values,
+        Map<String, Object> state,
         Position position,
         long time,
         String decision,

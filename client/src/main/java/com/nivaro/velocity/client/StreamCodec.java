@@ -15,6 +15,7 @@ final class StreamCodec {
     private final int id;
     private final SchemaDescriptor.Stream descriptor;
     private final FieldCodec fields;
+    private final FieldCodec stateFields;
     private final List<String> keyNames;
     private final List<String> decisionNames;
     private final List<FieldCodec> parametersByDecision;
@@ -23,6 +24,7 @@ final class StreamCodec {
         this.id = id;
         this.descriptor = descriptor;
         fields = new FieldCodec("field", descriptor.fields(), descriptor.keys());
+        stateFields = new FieldCodec("state field", descriptor.stateFields(), List.of());
         keyNames = descriptor.keys().stream().map(SchemaDescriptor.Key::name).toList();
         decisionNames = descriptor.decisions().stream()
                 .map(SchemaDescriptor.Decision::name)
@@ -38,6 +40,10 @@ final class StreamCodec {
 
     FieldCodec getFields() {
         return fields;
+    }
+
+    FieldCodec getStateFields() {
+        return stateFields;
     }
 
     int getKeyIndex(String keyName) {

@@ -43,6 +43,7 @@ class DecisionTest extends FakeClusterFixture {
                         new UUID(0, 0),
                         false,
                         Map.of("refunded", 5L),
+                        Map.of(),
                         new Position(decide.partition(), 1, 6),
                         6,
                         "refund",
@@ -146,5 +147,6 @@ class DecisionTest extends FakeClusterFixture {
                 .writeBytes(new byte[16])
                 .beginLengthPrefix();
         writer.writeVarLong(8).writeSignedVarLong(5).endLengthPrefix(valuesPrefix);
+        writer.writeInt(0);
     }
 }

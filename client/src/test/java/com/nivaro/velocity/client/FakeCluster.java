@@ -40,6 +40,7 @@ final class FakeCluster implements AutoCloseable {
                     List.of(
                             new SchemaDescriptor.Key("card", 0, List.of("count", "spend")),
                             new SchemaDescriptor.Key("merchant", 1, List.of("count", "spend"))),
+                    List.of(),
                     List.of(
                             new SchemaDescriptor.Decision(
                                     "refund", List.of(new Field("amount", FieldType.INT, true, false))),

@@ -74,7 +74,9 @@ final class Owner {
             }
         }
         // During a shortage writes are refused, so only this command advances log time, which frees window memory.
-        if (nowNanos >= nextDigestNanos && (state.getOffset() > digestOffset || host.getResourceShortage() != null)) {
+        // On an idle partition it lets expired events leave the disk.
+        if (nowNanos >= nextDigestNanos
+                && (state.getOffset() > digestOffset || host.getResourceShortage() != null || state.hasRetention())) {
             proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
             nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
             digestOffset = state.getOffset() + 1;

@@ -24,7 +24,8 @@ final class RecordLatches {
     /** Takes all latches of {@code write} at once, now or when they are free, and then calls the listener. */
     @SuppressWarnings("ReferenceEquality")
     void acquire(PendingWrite write) {
-        for (int index = 0; index < write.keys.length; index++) {
+        int latchCount = getLatchCount(write);
+        for (int index = 0; index < latchCount; index++) {
             ArrayDeque<PendingWrite> waiters = waitersByKey.putIfAbsent(write.keys[index], uncontended);
             if (waiters != null) {
                 if (waiters == uncontended) {
@@ -42,7 +43,9 @@ final class RecordLatches {
     }
 
     void release(PendingWrite write) {
-        for (RecordKey key : write.keys) {
+        int latchCount = getLatchCount(write);
+        for (int index = 0; index < latchCount; index++) {
+            RecordKey key = write.keys[index];
             ArrayDeque<PendingWrite> waiters = Objects.requireNonNull(waitersByKey.remove(key));
             while (!waiters.isEmpty()) {
                 acquire(waiters.remove());
@@ -55,5 +58,10 @@ final class RecordLatches {
 
     void forEachWaiter(Consumer<PendingWrite> action) {
         waitersByKey.values().forEach(waiters -> waiters.forEach(action));
+    }
+
+    /** Key state needs no latch, so that decisions on one key share commits. */
+    private static int getLatchCount(PendingWrite write) {
+        return write.prepared.readsKeyState() ? write.keys.length - 1 : write.keys.length;
     }
 }

@@ -3,8 +3,11 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.processor.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -26,6 +29,10 @@ final class RecordLookups {
     private final List<PendingWrite> latchedWrites = new ArrayList<>();
     private final List<byte[]> latchedKeys = new ArrayList<>();
     private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
+
+    /** For each write that reads key state, the number of completed checkpoints when its lookup began. */
+    private final Map<PendingWrite, Long> checkpointCountByWrite = new HashMap<>();
+
     private List<PendingWrite> queuedWrites = new ArrayList<>();
     private int runningBatchCount;
     private long lastStartNanos;
@@ -60,13 +67,18 @@ final class RecordLookups {
         return Shard.NO_DEADLINE;
     }
 
-    /** Returns the next write whose records are all known, or null. */
+    /** Returns the next write whose records are all known and current, or null. Its command must be written at once. */
     @Nullable
     PendingWrite pollCompleted() {
         if (completed.isEmpty() && !latchedWrites.isEmpty()) {
             lookUpLatchedWrites();
         }
-        return completed.poll();
+        PendingWrite write = completed.poll();
+        while (write != null && write.prepared.readsKeyState() && !tryRefreshKeyState(write)) {
+            lookUpInMemory(write);
+            write = completed.poll();
+        }
+        return write;
     }
 
     /** Returns whether {@link #pollCompleted} has work to do. */
@@ -96,6 +108,9 @@ final class RecordLookups {
      * checkpoint is installed, and the latch keeps the record unchanged.
      */
     private void lookUpInMemory(PendingWrite write) {
+        if (write.prepared.readsKeyState()) {
+            checkpointCountByWrite.put(write, state.getCompletedCheckpointCount());
+        }
         boolean needsStorage = false;
         for (int index = 0; index < write.keys.length; index++) {
             byte[] key = write.keys[index].bytes;
@@ -110,6 +125,20 @@ final class RecordLookups {
         } else {
             queuedWrites.add(write);
         }
+    }
+
+    /**
+     * Key state has no latch, so it may have changed since the lookup. The change is then in a generation, unless a
+     * checkpoint has completed meanwhile; in that case the lookup must be repeated.
+     */
+    private boolean tryRefreshKeyState(PendingWrite write) {
+        long checkpointCount = Objects.requireNonNull(checkpointCountByWrite.remove(write));
+        int stateIndex = write.keys.length - 1;
+        byte[] recent = state.findRecentRecord(write.keys[stateIndex].bytes);
+        if (recent != null) {
+            write.stored[stateIndex] = recent;
+        }
+        return recent != null || checkpointCount == state.getCompletedCheckpointCount();
     }
 
     private void readRecords(List<PendingWrite> batch, Runnable callback) {

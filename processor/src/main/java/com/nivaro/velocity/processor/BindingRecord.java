@@ -4,7 +4,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.Arrays;
 
-/** The value of a binding's record: {@code u8} version, {@code var} target partition, the body's SHA-256. */
+/** The value of a binding's record: {@code u8} version, {@code var} target partition, {@link DecisionBody#computeFingerprint}. */
 final class BindingRecord {
     private static final int VERSION = 1;
 

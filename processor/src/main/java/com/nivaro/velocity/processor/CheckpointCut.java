@@ -20,7 +20,18 @@ public record CheckpointCut(
         List<byte[]> windowChunks,
         long windowExpiryTime,
         long logTime,
-        Supplier<byte[]> metadataEncoder) {
+        Supplier<byte[]> metadataEncoder,
+        RecordExpiry recordExpiry) {
+    /** Creates a cut whose records never expire. */
+    public CheckpointCut(
+            RecordGeneration records,
+            List<byte[]> windowChunks,
+            long windowExpiryTime,
+            long logTime,
+            Supplier<byte[]> metadataEncoder) {
+        this(records, windowChunks, windowExpiryTime, logTime, metadataEncoder, new EventExpiry(List.of(), 0));
+    }
+
     public byte[] encodeMetadata() {
         return metadataEncoder.get();
     }

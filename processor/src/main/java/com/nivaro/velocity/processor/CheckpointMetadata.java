@@ -11,7 +11,7 @@ import java.util.function.Supplier;
  * partition and of its schema, and then each component's own section.
  */
 record CheckpointMetadata(Schema schema, int partition, int partitionCount) {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     /** Captures the state. Any thread may call the result, which does the work that grows with the outbox. */
     Supplier<byte[]> captureState(PartitionComponents components) {
@@ -21,6 +21,7 @@ record CheckpointMetadata(Schema schema, int partition, int partitionCount) {
         components.progress().writeCheckpoint(metadata);
         components.digest().writeCheckpoint(metadata);
         components.feed().writeCheckpoint(metadata);
+        components.stateUpdates().writeCheckpoint(metadata);
         components.restoreGuard().writeCheckpoint(metadata);
         components.inbox().writeCheckpoint(metadata);
         List<DeltaQueue> queues = components.outbox().createSnapshot();
@@ -47,6 +48,7 @@ record CheckpointMetadata(Schema schema, int partition, int partitionCount) {
         components.progress().restoreCheckpoint(metadata);
         components.digest().restoreCheckpoint(metadata);
         components.feed().restoreCheckpoint(metadata);
+        components.stateUpdates().restoreCheckpoint(metadata);
         components.restoreGuard().restoreCheckpoint(metadata);
         components.inbox().restoreCheckpoint(metadata);
         components.outbox().restoreCheckpoint(metadata);

@@ -20,8 +20,6 @@ enum CommandType {
     BIND(4),
     /** A repeated binding. The body is empty. */
     REPEAT_BINDING(5),
-    /** A new decision: {@code var} length, the decision body, then the event's record value unless there is none. */
-    DECIDE(6),
     /** A repeated decision: the value of its outcome record. */
     REPLAY_OUTCOME(7),
     /** A batch of deltas from a source partition; see {@link DeltaBatch}. */
@@ -32,6 +30,18 @@ enum CommandType {
     DIGEST(10),
     /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
     SKIP_DELTAS(11),
+
+    /**
+     * A new decision on an event or a key: the sized decision body, a snapshot of {@link KeyStateUpdates}, then the
+     * event's record value unless there is none.
+     */
+    DECIDE(30),
+
+    /** A new event with a decision: the sized decision body, a snapshot, then the body of an {@link #APPEND}. */
+    GUARDED_APPEND(31),
+
+    /** A repeated event with a decision: the sized outcome record, then the body of a {@link #DUPLICATE}. */
+    GUARDED_DUPLICATE(32),
 
     /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
     RESTORE(40),

@@ -1,50 +1,137 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.DecisionEvaluator.Verdict;
+import com.nivaro.velocity.processor.schema.DecisionDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.PackedText;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
-/** Applies bindings and decisions. The update, the outcome and its feed record take effect in one command. */
+/** Applies bindings and decisions. The updates, the outcome and its feed record take effect in one command. */
 final class DecisionApplier {
     private final Schema schema;
     private final PartitionComponents components;
+    private final ApplyProgress progress;
+    private final RecentRecords records;
+    private final EventApplier events;
+    private final EventAggregator aggregator;
+    private final WindowOperation primaryKey = new WindowOperation();
 
-    DecisionApplier(Schema schema, PartitionComponents components) {
+    DecisionApplier(Schema schema, PartitionComponents components, EventApplier events) {
         this.schema = schema;
         this.components = components;
+        this.events = events;
+        aggregator = new EventAggregator(schema, components);
+        progress = components.progress();
+        records = components.records();
     }
 
     void applyBinding(ByteReader command) {
         byte[] key = command.readSizedBytes();
-        components.records().putRecord(key, command.readBytes(command.getRemaining()));
+        records.putRecord(key, command.readBytes(command.getRemaining()));
     }
 
-    /** Returns the value of the outcome record. */
+    /** Applies a {@link CommandType#DECIDE}, and returns the value of the outcome record. */
     byte[] applyDecision(ByteReader command) {
         DecisionBody body = DecisionBody.decode(command.readSizedBytes());
-        Verdict verdict = command.hasRemaining()
-                ? decideOnEvent(body, EventRecord.decode(command.readBytes(command.getRemaining())))
-                : Verdict.EVENT_NOT_FOUND;
-        byte[] outcome = OutcomeRecord.encodeValue(components.progress(), body, verdict);
-        components.records().putRecord(body.createOutcomeKey(), outcome);
-        components.records().putRecord(components.feed().addOutcome(body.streamId()), outcome);
+        byte[] state = components.stateUpdates().resolveSnapshot(body.createStateKey(), command);
+        EventRecord event =
+                command.hasRemaining() ? EventRecord.decode(command.readBytes(command.getRemaining())) : null;
+        Verdict verdict;
+        if (event == null && body.hasEvent()) {
+            verdict = Verdict.decline(DecisionDefinition.EVENT_NOT_FOUND);
+        } else if (event != null && event.isRejected()) {
+            verdict = Verdict.decline(DecisionDefinition.EVENT_REJECTED);
+        } else {
+            verdict = evaluateDecision(body, event, state);
+        }
+        FieldValues values = event == null ? null : loadValues(body, event);
+        EventRecord updatedEvent = verdict.updatedEvent();
+        if (values != null && updatedEvent != null) {
+            FieldValues updatedValues = loadValues(body, updatedEvent);
+            byte[] eventKey = body.createEventKey();
+            records.putRecord(eventKey, updatedEvent.array());
+            aggregator.correctEvent(eventKey, updatedEvent.time(), values, updatedValues);
+            values = updatedValues;
+        }
+        byte[] outcome = recordOutcome(body, body.computeDecisionId(), verdict, values, state);
+        records.putRecord(body.createOutcomeKey(), outcome);
         return outcome;
     }
 
-    private Verdict decideOnEvent(DecisionBody body, EventRecord event) {
-        StreamDefinition stream = schema.getStreams().get(body.streamId());
-        long logTime = components.progress().getLogTime();
-        KeyWindows primary = components.windows().getWindows(stream.id(), 0);
-        primary.loadTotals(body.array(), body.keyOffset(), body.keyLength(), logTime);
-        Verdict verdict =
-                new DecisionEvaluator(stream, body, event, primary.getTotalsByName(), logTime).evaluateDecision();
-        if (verdict.isApproved()
-                && !stream.decisions().get(body.decisionId()).updates().isEmpty()) {
-            components
-                    .records()
-                    .putRecord(body.createEventKey(), event.encodeWithMutableFields(verdict.mutableFields()));
+    /**
+     * Applies a {@link CommandType#GUARDED_APPEND}, and returns the value of the outcome record. Unless {@code
+     * appendAnswer} is null, it receives the rest of the answer.
+     */
+    byte[] applyGuardedAppend(ByteReader command, @Nullable ByteWriter appendAnswer) {
+        DecisionBody body = DecisionBody.decode(command.readSizedBytes());
+        byte[] state = components.stateUpdates().resolveSnapshot(body.createStateKey(), command);
+        int recordKeyOffset = command.getOffset();
+        RecordKeys.readStreamId(command);
+        PackedText.skip(command);
+        PartitionWindows windows = components.windows();
+        windows.decodeKey(windows.getWindowsIndex(body.streamId(), 0), command, primaryKey);
+        int flags = command.readByte();
+        EventRecord sentEvent = readNewEvent((flags & PreparedAppend.FLAG_HAS_TIME) != 0, command);
+        Verdict verdict = evaluateDecision(body, sentEvent, state);
+        EventRecord event = Objects.requireNonNullElse(verdict.updatedEvent(), sentEvent);
+        FieldValues values = loadValues(body, event);
+        byte[] outcome = recordOutcome(body, body.computeAppendDecisionId(event), verdict, values, state);
+        boolean isRejected = !verdict.isApproved() && verdict.updatedEvent() == null;
+        records.putRecord(body.createEventKey(), event.encodeWithOutcome(outcome, isRejected));
+        if (!isRejected) {
+            boolean loadsTotals = appendAnswer != null && (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) == 0;
+            aggregator.addEvent(command.getArray(), recordKeyOffset, primaryKey, event.time(), values, loadsTotals);
         }
-        return verdict;
+        if (appendAnswer != null) {
+            events.writeAppendAnswer(windows.getWindows(primaryKey.windowsIndex), appendAnswer);
+        }
+        return outcome;
+    }
+
+    /** Returns the record for the time and the fields at which {@code command} is. */
+    private EventRecord readNewEvent(boolean hasTime, ByteReader command) {
+        long time = hasTime ? command.readVarLong() : progress.getLogTime();
+        ByteWriter value = new ByteWriter();
+        EventRecord.writeHeader(hasTime, time, progress.getEpoch(), progress.getOffset(), value);
+        return EventRecord.decode(value.writeBytes(command.getArray(), command.getOffset(), command.getRemaining())
+                .toByteArray());
+    }
+
+    /** Leaves the totals of the primary key loaded. */
+    private Verdict evaluateDecision(DecisionBody body, @Nullable EventRecord event, byte[] state) {
+        long logTime = progress.getLogTime();
+        KeyWindows primary = components.windows().getWindows(body.streamId(), 0);
+        primary.loadTotals(body.array(), body.keyOffset(), body.keyLength(), logTime);
+        return new DecisionEvaluator(getStream(body), body, event, state, primary.getTotalsByName(), logTime)
+                .evaluateDecision();
+    }
+
+    /** Stores the state after {@code verdict} and the feed record, and returns the value of the outcome record. */
+    private byte[] recordOutcome(
+            DecisionBody body, byte[] decisionId, Verdict verdict, @Nullable FieldValues eventValues, byte[] state) {
+        byte[] updatedState = verdict.updatedState();
+        if (updatedState != null) {
+            byte[] stateKey = body.createStateKey();
+            records.putRecord(stateKey, updatedState);
+            components.stateUpdates().addUpdate(stateKey, progress.getOffset(), updatedState);
+        }
+        FieldValues stateValues =
+                KeyStateRecord.decodeValue(getStream(body), updatedState == null ? state : updatedState);
+        byte[] outcome =
+                OutcomeRecord.encodeValue(progress, body, verdict.reason(), decisionId, eventValues, stateValues);
+        records.putRecord(components.feed().addOutcome(body.streamId()), outcome);
+        return outcome;
+    }
+
+    private FieldValues loadValues(DecisionBody body, EventRecord event) {
+        return event.loadFields(new FieldValues(getStream(body).fields()));
+    }
+
+    private StreamDefinition getStream(DecisionBody body) {
+        return schema.getStreams().get(body.streamId());
     }
 }

@@ -8,7 +8,10 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
-/** A validated decision body of {@code docs/protocol.md}, which fills {@code array}, and the offsets of its parts. */
+/**
+ * A validated decision body of {@code docs/protocol.md}, which fills {@code array}, and the offsets of its parts. The
+ * idempotency key is empty if the decision guards an append.
+ */
 record DecisionBody(
         byte[] array,
         int streamId,
@@ -19,6 +22,22 @@ record DecisionBody(
         int eventIdOffset,
         int parametersOffset) {
     private static final int DECISION_ID_BYTES = 16;
+    private static final int EMPTY_TEXT = 0;
+
+    /** UTF-8 never contains this byte, so the id of a guarded append differs from that of every idempotency key. */
+    private static final int APPEND_ID_PREFIX = 0xFF;
+
+    /** Returns the body of a decision that guards the append of the event whose record key is {@code eventKey}. */
+    static DecisionBody forAppend(byte[] eventKey, int decisionId, byte[] parameters) {
+        ByteReader identity = new ByteReader(eventKey);
+        ByteWriter body = new ByteWriter().writeVarLong(RecordKeys.readStreamId(identity));
+        int idOffset = identity.getOffset();
+        PackedText.skip(identity);
+        body.writeVarLong(decisionId).writeByte(EMPTY_TEXT);
+        body.writeBytes(eventKey, identity.getOffset(), identity.getRemaining());
+        body.writeBoolean(true).writeBytes(eventKey, idOffset, identity.getOffset() - idOffset);
+        return decode(body.writeBytes(parameters).toByteArray());
+    }
 
     static DecisionBody decode(byte[] array) {
         ByteReader reader = new ByteReader(array);
@@ -29,9 +48,11 @@ record DecisionBody(
         int keyOffset = reader.getOffset();
         PackedText.skip(reader);
         int keyLength = reader.getOffset() - keyOffset;
-        reader.readBoolean();
+        boolean hasEvent = reader.readBoolean();
         int eventIdOffset = reader.getOffset();
-        PackedText.skip(reader);
+        if (hasEvent) {
+            PackedText.skip(reader);
+        }
         return new DecisionBody(
                 array,
                 streamId,
@@ -51,6 +72,14 @@ record DecisionBody(
         return RecordKeys.createOutcomeKey(array, idempotencyKeyOffset, keyOffset - idempotencyKeyOffset);
     }
 
+    byte[] createStateKey() {
+        return RecordKeys.createStateKey(streamId, array, keyOffset, keyLength);
+    }
+
+    boolean hasEvent() {
+        return parametersOffset > eventIdOffset;
+    }
+
     byte[] createEventKey() {
         ByteWriter identity = new ByteWriter()
                 .writeBytes(array, eventIdOffset, parametersOffset - eventIdOffset)
@@ -66,8 +95,21 @@ record DecisionBody(
         return readText(eventIdOffset);
     }
 
+    /** Returns what a binding fixes: the SHA-256 of the {@code var} stream and the {@code text} primary key. */
     byte[] computeFingerprint() {
-        return computeSha256(array);
+        return computeSha256(new ByteWriter()
+                .writeVarLong(streamId)
+                .writeBytes(array, keyOffset, keyLength)
+                .toByteArray());
+    }
+
+    /** Returns the decision id of a guarded append. The time tells apart events that reuse an expired id. */
+    byte[] computeAppendDecisionId(EventRecord event) {
+        ByteWriter identity = new ByteWriter().writeByte(APPEND_ID_PREFIX).writeBytes(createEventKey());
+        if (event.hasExplicitTime()) {
+            identity.writeVarLong(event.time());
+        }
+        return Arrays.copyOf(computeSha256(identity.toByteArray()), DECISION_ID_BYTES);
     }
 
     /** Returns the first 16 bytes of the SHA-256 of the idempotency key in UTF-8. */

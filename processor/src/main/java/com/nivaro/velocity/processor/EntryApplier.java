@@ -24,6 +24,10 @@ final class EntryApplier {
     private final ByteReader entry = new ByteReader();
     private final ByteReader decoder = new ByteReader();
     private final ByteReader command = new ByteReader();
+
+    /** The part of a guarded append's answer that follows its outcome. */
+    private final ByteWriter appendAnswer = new ByteWriter();
+
     private int stepCount;
     private long epoch;
 
@@ -31,7 +35,7 @@ final class EntryApplier {
         this.components = components;
         windows = components.windows();
         events = new EventApplier(schema, components);
-        decisions = new DecisionApplier(schema, components);
+        decisions = new DecisionApplier(schema, components, events);
         Arrays.setAll(steps, index -> new Step());
     }
 
@@ -115,7 +119,7 @@ final class EntryApplier {
                 events.applyAppend(payload, step.start, step.end, step.key, sink);
             } else {
                 command.wrap(payload, step.start, step.end - step.start);
-                byte[] outcome = applyCommand(type);
+                byte[] outcome = applyCommand(type, sink != null);
                 if (sink != null) {
                     answerCommand(type, outcome, sink);
                 }
@@ -125,11 +129,18 @@ final class EntryApplier {
     }
 
     /** Returns the outcome record if the command is a decision. */
-    private byte @Nullable [] applyCommand(CommandType type) {
+    private byte @Nullable [] applyCommand(CommandType type, boolean isAnswered) {
         switch (type) {
             case BIND -> decisions.applyBinding(command);
             case DECIDE -> {
                 return decisions.applyDecision(command);
+            }
+            case GUARDED_APPEND -> {
+                appendAnswer.clear();
+                return decisions.applyGuardedAppend(command, isAnswered ? appendAnswer : null);
+            }
+            case GUARDED_DUPLICATE -> {
+                return command.readSizedBytes();
             }
             case REPLAY_OUTCOME -> {
                 return command.readBytes(command.getRemaining());
@@ -154,13 +165,15 @@ final class EntryApplier {
             return;
         }
         if (outcome != null) {
-            OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(type == CommandType.REPLAY_OUTCOME));
-        } else if (type == CommandType.DUPLICATE) {
-            events.writeDuplicateAnswer(command, answer);
-        } else if (type == CommandType.BIND || type == CommandType.REPEAT_BINDING) {
-            components.progress().writePosition(answer);
-        } else if (type == CommandType.ACCEPT_RESTORE) {
-            answer.writeVarLong(components.restoreGuard().getLostSinceMillis());
+            boolean isReplayed = type == CommandType.REPLAY_OUTCOME || type == CommandType.GUARDED_DUPLICATE;
+            OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(isReplayed));
+        }
+        switch (type) {
+            case GUARDED_APPEND -> answer.writeBytes(appendAnswer.getArray(), 0, appendAnswer.getSize());
+            case DUPLICATE, GUARDED_DUPLICATE -> events.writeDuplicateAnswer(command, answer);
+            case BIND, REPEAT_BINDING -> components.progress().writePosition(answer);
+            case ACCEPT_RESTORE -> answer.writeVarLong(components.restoreGuard().getLostSinceMillis());
+            default -> {}
         }
         sink.endAnswer();
     }

@@ -52,10 +52,15 @@ final class EventApplier {
 
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
         if (sink != null && answer != null) {
-            progress.writePosition(answer);
-            primary.writeTotals(answer.writeVarLong(logTime).writeBoolean(false));
+            writeAppendAnswer(primary, answer);
             sink.endAnswer();
         }
+    }
+
+    /** Writes the answer for a new event, with the loaded totals of {@code primary}. */
+    void writeAppendAnswer(KeyWindows primary, ByteWriter answer) {
+        progress.writePosition(answer);
+        primary.writeTotals(answer.writeVarLong(progress.getLogTime()).writeBoolean(false));
     }
 
     void writeDuplicateAnswer(ByteReader command, ByteWriter answer) {

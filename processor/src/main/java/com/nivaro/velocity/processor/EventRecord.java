@@ -1,36 +1,60 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The value of an event's record: {@code u8} flags, {@code var} time, the {@code position} of its append, then, once a
- * decision has updated it, a {@code var} length and the mutable {@code fields}, and last the {@code fields} as sent.
+ * The value of an event's record: {@code u8} flags, {@code var} time, the {@code position} of its append, the mutable
+ * {@code fields} that a decision has set, the outcome record of the decision that guarded its append, and last the
+ * {@code fields} as sent. The mutable fields and the outcome each have a {@code var} length, and are present if flagged.
  */
 record EventRecord(
         byte[] array,
-        boolean hasExplicitTime,
+        int flags,
         long time,
         long epoch,
         long offset,
         int mutableFieldsOffset,
+        int mutableFieldsLength,
+        int outcomeOffset,
         int fieldsOffset) {
     private static final int FLAG_EXPLICIT_TIME = 1;
     private static final int FLAG_MUTABLE_FIELDS = 2;
+    private static final int FLAG_OUTCOME = 4;
+    private static final int FLAG_REJECTED = 8;
+    private static final int KNOWN_FLAGS = FLAG_EXPLICIT_TIME | FLAG_MUTABLE_FIELDS | FLAG_OUTCOME | FLAG_REJECTED;
 
     static EventRecord decode(byte[] value) {
         ByteReader reader = new ByteReader(value);
         int flags = reader.readByte();
-        if ((flags & ~(FLAG_EXPLICIT_TIME | FLAG_MUTABLE_FIELDS)) != 0) {
+        if ((flags & ~KNOWN_FLAGS) != 0) {
             throw new IllegalStateException("event record has flags=%d from a newer version".formatted(flags));
         }
         long time = reader.readVarLong();
         long epoch = reader.readVarLong();
         long offset = reader.readVarLong();
-        int mutableFieldsOffset = reader.skipBytes((flags & FLAG_MUTABLE_FIELDS) != 0 ? reader.readVarInt() : 0);
-        boolean hasExplicitTime = (flags & FLAG_EXPLICIT_TIME) != 0;
-        return new EventRecord(value, hasExplicitTime, time, epoch, offset, mutableFieldsOffset, reader.getOffset());
+        int mutableFieldsLength = (flags & FLAG_MUTABLE_FIELDS) != 0 ? reader.readVarInt() : 0;
+        int mutableFieldsOffset = reader.skipBytes(mutableFieldsLength);
+        int outcomeOffset = reader.skipBytes((flags & FLAG_OUTCOME) != 0 ? reader.readVarInt() : 0);
+        return new EventRecord(
+                value,
+                flags,
+                time,
+                epoch,
+                offset,
+                mutableFieldsOffset,
+                mutableFieldsLength,
+                outcomeOffset,
+                reader.getOffset());
+    }
+
+    /** Decodes a stored value. An expired record is absent, whether or not this replica has deleted it yet. */
+    static @Nullable EventRecord findRetained(StreamDefinition stream, byte @Nullable [] value, long timeMillis) {
+        EventRecord event = value == null ? null : decode(value);
+        return event == null || stream.isExpired(event.time(), timeMillis) ? null : event;
     }
 
     /** Writes the part of a new record that precedes its fields. */
@@ -38,22 +62,53 @@ record EventRecord(
         writeHeader(hasExplicitTime ? FLAG_EXPLICIT_TIME : 0, time, epoch, offset, value);
     }
 
+    boolean hasExplicitTime() {
+        return (flags & FLAG_EXPLICIT_TIME) != 0;
+    }
+
+    /** Returns whether the event is stored only to deduplicate its declined append, and counts in no aggregate. */
+    boolean isRejected() {
+        return (flags & FLAG_REJECTED) != 0;
+    }
+
     boolean hasFields(byte[] fields) {
         return Arrays.equals(array, fieldsOffset, array.length, fields, 0, fields.length);
     }
 
-    /** Loads the defaults, the fields as sent and the mutable values into {@code values}. */
-    void loadFields(FieldValues values) {
-        values.loadFields(array, fieldsOffset, array.length - fieldsOffset);
-        values.overlayFields(mutableFieldsOffset, fieldsOffset - mutableFieldsOffset);
+    /** Returns the outcome record of the decision that guarded the append, or null if there was none. */
+    byte @Nullable [] findOutcome() {
+        return (flags & FLAG_OUTCOME) != 0 ? Arrays.copyOfRange(array, outcomeOffset, fieldsOffset) : null;
     }
 
-    /** Returns the value of this record after an update. */
-    byte[] encodeWithMutableFields(byte[] mutableFields) {
-        ByteWriter value = new ByteWriter();
-        writeHeader((hasExplicitTime ? FLAG_EXPLICIT_TIME : 0) | FLAG_MUTABLE_FIELDS, time, epoch, offset, value);
-        return value.writeSizedBytes(mutableFields)
-                .writeBytes(array, fieldsOffset, array.length - fieldsOffset)
+    /** Loads the defaults, the fields as sent and the mutable values into {@code values}, and returns it. */
+    FieldValues loadFields(FieldValues values) {
+        values.loadFields(array, fieldsOffset, array.length - fieldsOffset);
+        values.overlayFields(mutableFieldsOffset, mutableFieldsLength);
+        return values;
+    }
+
+    EventRecord withMutableFields(byte[] mutableFields) {
+        return decode(encodeValue(flags | FLAG_MUTABLE_FIELDS, mutableFields, findOutcome()));
+    }
+
+    /** Returns the value of this record with the outcome of its append. */
+    byte[] encodeWithOutcome(byte[] outcome, boolean isRejected) {
+        return encodeValue(
+                flags | FLAG_OUTCOME | (isRejected ? FLAG_REJECTED : 0),
+                Arrays.copyOfRange(array, mutableFieldsOffset, mutableFieldsOffset + mutableFieldsLength),
+                outcome);
+    }
+
+    private byte[] encodeValue(int newFlags, byte[] mutableFields, byte @Nullable [] outcome) {
+        ByteWriter value = new ByteWriter(256);
+        writeHeader(newFlags, time, epoch, offset, value);
+        if ((newFlags & FLAG_MUTABLE_FIELDS) != 0) {
+            value.writeSizedBytes(mutableFields);
+        }
+        if (outcome != null) {
+            value.writeSizedBytes(outcome);
+        }
+        return value.writeBytes(array, fieldsOffset, array.length - fieldsOffset)
                 .toByteArray();
     }
 

@@ -46,6 +46,11 @@ final class FieldValues {
         return offsets[id] != ABSENT;
     }
 
+    /** Returns whether the field has a value other than by default. */
+    boolean isStored(int id) {
+        return offsets[id] >= 0;
+    }
+
     /** Returns the value of a field that is not a string, or 0 if it is absent. */
     long getNumber(int id) {
         return numbers[id];
@@ -86,6 +91,16 @@ final class FieldValues {
         } else {
             writer.writeSignedVarLong(numbers[id]);
         }
+    }
+
+    /** Writes the present values of the mutable fields, including defaults. */
+    ByteWriter writeMutableFields(ByteWriter writer) {
+        for (FieldDefinition field : fields) {
+            if (field.mutable()) {
+                writeField(field, writer);
+            }
+        }
+        return writer;
     }
 
     static void writeHeader(FieldDefinition field, ByteWriter writer) {

@@ -4,25 +4,33 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Position;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** The value of an outcome's record and of its feed record: {@code u8} version, then the outcome as on the wire. */
 final class OutcomeRecord {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     private OutcomeRecord() {}
 
-    static byte[] encodeValue(ApplyProgress progress, DecisionBody body, DecisionEvaluator.Verdict verdict) {
+    /** {@code eventValues} and {@code stateValues} are the values after the decision; the former is null without an event. */
+    static byte[] encodeValue(
+            ApplyProgress progress,
+            DecisionBody body,
+            String reason,
+            byte[] decisionId,
+            @Nullable FieldValues eventValues,
+            FieldValues stateValues) {
         ByteWriter value = new ByteWriter(256).writeByte(VERSION);
         progress.writePosition(value);
-        return value.writeVarLong(progress.getLogTime())
+        value.writeVarLong(progress.getLogTime())
                 .writeInt(body.array().length)
                 .writeBytes(body.array())
-                .writeBoolean(verdict.isApproved())
-                .writeString(verdict.reason())
-                .writeBytes(body.computeDecisionId())
-                .writeInt(verdict.mutableFields().length)
-                .writeBytes(verdict.mutableFields())
-                .toByteArray();
+                .writeBoolean(reason.isEmpty())
+                .writeString(reason)
+                .writeBytes(decisionId);
+        writeMutableFields(eventValues, value);
+        writeMutableFields(stateValues, value);
+        return value.toByteArray();
     }
 
     /** Returns whether the outcome was decided for exactly the request {@code body}. */
@@ -36,6 +44,14 @@ final class OutcomeRecord {
     static void writeOutcome(byte[] value, ByteWriter answer) {
         ByteReader reader = openValue(value);
         answer.writeBytes(value, reader.getOffset(), reader.getRemaining());
+    }
+
+    private static void writeMutableFields(@Nullable FieldValues values, ByteWriter value) {
+        int prefixOffset = value.beginLengthPrefix();
+        if (values != null) {
+            values.writeMutableFields(value);
+        }
+        value.endLengthPrefix(prefixOffset);
     }
 
     private static ByteReader openValue(byte[] value) {

@@ -12,6 +12,7 @@ record PartitionComponents(
         Outbox outbox,
         Inbox inbox,
         OutcomeFeed feed,
+        KeyStateUpdates stateUpdates,
         RestoreGuard restoreGuard)
         implements AutoCloseable {
 
@@ -28,6 +29,7 @@ record PartitionComponents(
                 new Outbox(partition, partitionCount, schema.getVersion()),
                 new Inbox(partition, partitionCount, schema.getVersion(), windows),
                 new OutcomeFeed(schema.getStreams().size()),
+                new KeyStateUpdates(),
                 new RestoreGuard());
     }
 

@@ -34,7 +34,7 @@ public final class PartitionState implements AutoCloseable {
             Schema schema, int partition, int partitionCount, long hashSeed, byte @Nullable [] checkpointMetadata) {
         components = PartitionComponents.createEmpty(schema, partition, partitionCount, hashSeed);
         metadata = new CheckpointMetadata(schema, partition, partitionCount);
-        validator = new RequestValidator(schema, partition, partitionCount);
+        validator = new RequestValidator(schema, partition, partitionCount, components);
         reads = new ReadRequests(validator, components);
         applier = new EntryApplier(schema, components);
         if (checkpointMetadata != null) {
@@ -111,6 +111,11 @@ public final class PartitionState implements AutoCloseable {
         return components.restoreGuard().findProblem();
     }
 
+    /** Returns whether events expire, so that log time and checkpoints must advance without traffic too. */
+    public boolean hasRetention() {
+        return metadata.schema().hasRetention();
+    }
+
     /** Returns the sequence number of the last delta for {@code destination}. */
     public long getLastDeltaSequence(int destination) {
         return components.outbox().getQueue(destination).getLastSequence();
@@ -181,12 +186,18 @@ public final class PartitionState implements AutoCloseable {
                 windowChunks,
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
-                metadata.captureState(components));
+                metadata.captureState(components),
+                EventExpiry.create(metadata.schema(), getLogTime()));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */
     public void completeCheckpoint() {
         components.records().releaseFrozenGeneration();
+    }
+
+    /** Returns the number of {@link #completeCheckpoint} calls, each of which moves records out of memory. */
+    public long getCompletedCheckpointCount() {
+        return components.records().getReleasedGenerationCount();
     }
 
     /** Returns the size of the records and window inputs since the last {@link #beginCheckpoint}. */

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -8,19 +9,22 @@ import com.nivaro.velocity.protocol.PackedText;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An event that becomes an append, a duplicate or a refusal.
+ * An event that becomes an append, a duplicate or a refusal. Deduplication comes before the checks of its time and of
+ * the required decision, so that the retry of a stored event succeeds.
  *
  * @param time the time as sent, or {@link #NO_TIME}
  * @param excludesCurrent whether the answer has the aggregates from before the event
  */
-record PreparedAppend(byte[] recordKey, long time, byte[] fields, boolean excludesCurrent) implements PreparedWrite {
+record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte[] fields, boolean excludesCurrent)
+        implements PreparedWrite {
     // The flags of the request and of the command.
     static final int FLAG_HAS_TIME = 1;
     static final int FLAG_EXCLUDE_CURRENT = 2;
 
     static final long NO_TIME = -1;
+    static final String CONFLICT_MESSAGE =
+            "an event with this key and id has other fields, another time or another decision";
 
-    private static final String CONFLICT_MESSAGE = "an event with this key and id has other fields or another time";
     private static final String FUTURE_MESSAGE =
             "time must be at most %d ms ahead of the cluster time".formatted(Limits.MAX_FUTURE_MILLIS);
 
@@ -31,33 +35,60 @@ record PreparedAppend(byte[] recordKey, long time, byte[] fields, boolean exclud
 
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        byte[] storedEvent = stored[0];
-        if (storedEvent != null) {
-            writeRepetition(EventRecord.decode(storedEvent), entry);
-        } else if (time > timeMillis + Limits.MAX_FUTURE_MILLIS) {
-            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, FUTURE_MESSAGE, entry);
-        } else {
-            int prefixOffset = CommandType.APPEND.beginCommand(entry);
-            entry.writeBytes(recordKey)
-                    .writeByte((time != NO_TIME ? FLAG_HAS_TIME : 0) | (excludesCurrent ? FLAG_EXCLUDE_CURRENT : 0));
-            if (time != NO_TIME) {
-                entry.writeVarLong(time);
+        EventRecord original = EventRecord.findRetained(stream, stored[0], timeMillis);
+        if (original != null) {
+            if (repeatsEvent(original) && original.findOutcome() == null) {
+                int prefixOffset = CommandType.DUPLICATE.beginCommand(entry);
+                SizePrefix.endContent(writeDuplicateBody(original, entry), prefixOffset);
+            } else {
+                CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, CONFLICT_MESSAGE, entry);
             }
-            SizePrefix.endContent(entry.writeBytes(fields), prefixOffset);
+            return;
+        }
+        String violation = findViolation(StreamDefinition.NO_DECISION, timeMillis);
+        if (violation == null) {
+            int prefixOffset = CommandType.APPEND.beginCommand(entry);
+            SizePrefix.endContent(writeAppendBody(entry), prefixOffset);
+        } else {
+            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
         }
     }
 
-    private void writeRepetition(EventRecord original, ByteWriter entry) {
-        if (time != (original.hasExplicitTime() ? original.time() : NO_TIME) || !original.hasFields(fields)) {
-            CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, CONFLICT_MESSAGE, entry);
-            return;
+    boolean repeatsEvent(EventRecord original) {
+        return time == (original.hasExplicitTime() ? original.time() : NO_TIME) && original.hasFields(fields);
+    }
+
+    /** Returns why this event, if it is new and names {@code decisionId}, is refused; or null. */
+    @Nullable
+    String findViolation(int decisionId, long timeMillis) {
+        int requiredDecisionId = stream.requiredDecisionId();
+        if (requiredDecisionId != StreamDefinition.NO_DECISION && decisionId != requiredDecisionId) {
+            return "decision must be %s: it is the required_decision of stream %s"
+                    .formatted(stream.decisions().get(requiredDecisionId).name(), stream.name());
         }
-        int prefixOffset = CommandType.DUPLICATE.beginCommand(entry);
+        if (stream.isExpired(time, timeMillis)) {
+            return time == NO_TIME
+                    ? "time is required, because stream %s has a retention".formatted(stream.name())
+                    : "time must be less than the retention of %d ms behind the cluster time"
+                            .formatted(stream.retentionMillis());
+        }
+        return time > timeMillis + Limits.MAX_FUTURE_MILLIS ? FUTURE_MESSAGE : null;
+    }
+
+    ByteWriter writeAppendBody(ByteWriter entry) {
+        entry.writeBytes(recordKey)
+                .writeByte((time != NO_TIME ? FLAG_HAS_TIME : 0) | (excludesCurrent ? FLAG_EXCLUDE_CURRENT : 0));
+        if (time != NO_TIME) {
+            entry.writeVarLong(time);
+        }
+        return entry.writeBytes(fields);
+    }
+
+    ByteWriter writeDuplicateBody(EventRecord original, ByteWriter entry) {
         ByteReader key = new ByteReader(recordKey);
         entry.writeVarLong(RecordKeys.readStreamId(key));
         PackedText.skip(key);
         entry.writeBytes(recordKey, key.getOffset(), key.getRemaining());
-        entry.writeVarLong(original.epoch()).writeVarLong(original.offset());
-        SizePrefix.endContent(entry, prefixOffset);
+        return entry.writeVarLong(original.epoch()).writeVarLong(original.offset());
     }
 }

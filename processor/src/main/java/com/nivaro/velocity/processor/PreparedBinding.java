@@ -4,7 +4,11 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
-/** The first step of a decision, which binds its idempotency key to one request for ever. */
+/**
+ * The first step of a decision, which binds its idempotency key to one primary key for ever. The partition of that key
+ * then executes one request for it. The rest of the request is not bound, so that one that was refused after this step
+ * can be corrected.
+ */
 record PreparedBinding(DecisionBody body, int targetPartition) implements PreparedWrite {
     static final String CONFLICT_MESSAGE = "the idempotency key was used for another request";
 

@@ -1,25 +1,45 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The second step of a decision. Its command carries the target event, so that no replica reads its disk to apply it. */
-record PreparedDecision(DecisionBody body) implements PreparedWrite {
+/**
+ * The second step of a decision on an event or a key. Its command carries the event and the key's state, so that no
+ * replica reads its disk to apply it.
+ */
+record PreparedDecision(StreamDefinition stream, DecisionBody body, ApplyProgress progress) implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
-        return new byte[][] {body.createOutcomeKey(), body.createEventKey()};
+        List<byte[]> keys = new ArrayList<>();
+        keys.add(body.createOutcomeKey());
+        if (body.hasEvent()) {
+            keys.add(body.createEventKey());
+        }
+        if (stream.hasState()) {
+            keys.add(body.createStateKey());
+        }
+        return keys.toArray(byte[][]::new);
+    }
+
+    @Override
+    public boolean readsKeyState() {
+        return stream.hasState();
     }
 
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         byte[] outcome = stored[0];
-        byte[] event = stored[1];
         if (outcome == null) {
             int prefixOffset = CommandType.DECIDE.beginCommand(entry);
             entry.writeSizedBytes(body.array());
+            KeyStateUpdates.writeSnapshot(stream, progress, stored, entry);
+            EventRecord event = body.hasEvent() ? EventRecord.findRetained(stream, stored[1], timeMillis) : null;
             if (event != null) {
-                entry.writeBytes(event);
+                entry.writeBytes(event.array());
             }
             SizePrefix.endContent(entry, prefixOffset);
         } else if (OutcomeRecord.hasBody(outcome, body)) {

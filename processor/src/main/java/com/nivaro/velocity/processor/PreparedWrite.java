@@ -5,13 +5,21 @@ import org.jspecify.annotations.Nullable;
 
 /** A validated write request. The owner latches and looks up its records, then logs the result as one command. */
 public interface PreparedWrite {
-    /** Returns the one or two distinct keys of the records that the command reads or writes. */
+    /** Returns the one to three distinct keys of the records that the command reads or writes. */
     byte[][] getRecordKeys();
+
+    /**
+     * Returns whether the last record is a key's state. It needs no latch, but its value must be the one at the
+     * partition's applied offset when {@link #writeCommand} is called.
+     */
+    default boolean readsKeyState() {
+        return false;
+    }
 
     /**
      * Appends exactly one command to {@code entry}.
      *
-     * @param stored the current value of each record key, or null; no other command may change these records before
+     * @param stored the current value of each record key, or null; no other command may change a latched record before
      *     this one is applied
      * @param timeMillis the cluster time, which is at most the log time of the entry
      */

@@ -59,13 +59,7 @@ final class ReadRequests {
 
     private PreparedRead prepareEventRead(ByteReader body) {
         StreamDefinition stream = validator.readStream(body);
-        return new RecordRead(validator.readEventKey(body, stream), (value, answer) -> {
-            EventRecord event = EventRecord.decode(value);
-            answer.writeVarLong(event.time()).writeVarLong(event.epoch()).writeVarLong(event.offset());
-            FieldValues values = new FieldValues(stream.fields());
-            event.loadFields(values);
-            stream.fields().forEach(field -> values.writeField(field, answer));
-        });
+        return new EventRead(stream, validator.readEventKey(body, stream));
     }
 
     private PreparedRead prepareBindingRead(ByteReader body) {
@@ -122,17 +116,22 @@ final class ReadRequests {
         }
     }
 
-    private record RecordRead(byte[] key, BiConsumer<byte[], ByteWriter> valueEncoder) implements PreparedRead {
+    /** A read of one record of the primary key or of an idempotency key. */
+    private interface SingleRecordRead extends PreparedRead {
+        byte[] key();
+
         @Override
-        public byte[][] getRecordKeys() {
-            return new byte[][] {key};
+        default byte[][] getRecordKeys() {
+            return new byte[][] {key()};
         }
 
         @Override
-        public boolean isSecondaryKey() {
+        default boolean isSecondaryKey() {
             return false;
         }
+    }
 
+    private record RecordRead(byte[] key, BiConsumer<byte[], ByteWriter> valueEncoder) implements SingleRecordRead {
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             byte[] value = stored[0];
@@ -140,6 +139,21 @@ final class ReadRequests {
             if (value != null) {
                 valueEncoder.accept(value, answer);
             }
+        }
+    }
+
+    private record EventRead(StreamDefinition stream, byte[] key) implements SingleRecordRead {
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            EventRecord event = EventRecord.findRetained(stream, stored[0], asOf);
+            if (event == null || event.isRejected()) {
+                answer.writeBoolean(false);
+                return;
+            }
+            answer.writeBoolean(true).writeVarLong(event.time());
+            answer.writeVarLong(event.epoch()).writeVarLong(event.offset());
+            FieldValues values = event.loadFields(new FieldValues(stream.fields()));
+            stream.fields().forEach(field -> values.writeField(field, answer));
         }
     }
 

@@ -11,6 +11,7 @@ final class RecentRecords implements AutoCloseable {
     private RecordGeneration active;
     private @Nullable RecordGeneration frozen;
     private long activeBytes;
+    private long releasedGenerationCount;
 
     RecentRecords(long hashSeed, StateDigest digest) {
         this.hashSeed = hashSeed;
@@ -58,6 +59,11 @@ final class RecentRecords implements AutoCloseable {
         }
         frozen.close();
         frozen = null;
+        releasedGenerationCount++;
+    }
+
+    long getReleasedGenerationCount() {
+        return releasedGenerationCount;
     }
 
     /** Returns the size of the keys and values put since the last freeze. */

@@ -4,13 +4,14 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.nio.ByteBuffer;
 
-/** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kinds from 4 up are unused. */
+/** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kinds from 5 up are unused. */
 final class RecordKeys {
     private static final int KIND_BITS = 4;
     private static final int KIND_EVENT = 0;
     private static final int KIND_BINDING = 1;
     private static final int KIND_OUTCOME = 2;
     private static final int KIND_FEED = 3;
+    private static final int KIND_STATE = 4;
     private static final int MAX_HEADER_BYTES = 5;
 
     private RecordKeys() {}
@@ -40,6 +41,15 @@ final class RecordKeys {
                 ByteBuffer.allocate(Long.BYTES).putLong(index).array(),
                 0,
                 Long.BYTES);
+    }
+
+    /** Returns the key of the state of a {@code text} primary key. */
+    static byte[] createStateKey(int streamId, byte[] array, int keyOffset, int keyLength) {
+        return createKey(streamId, KIND_STATE, array, keyOffset, keyLength);
+    }
+
+    static boolean isEventKey(byte[] key) {
+        return (key[0] & ((1 << KIND_BITS) - 1)) == KIND_EVENT;
     }
 
     /** Advances past the start of a key and returns its stream. */

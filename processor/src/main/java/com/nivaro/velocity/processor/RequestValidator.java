@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.DecisionDefinition;
+import com.nivaro.velocity.processor.schema.DecisionTarget;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
@@ -22,13 +24,17 @@ final class RequestValidator {
     static final String EVENT_ID = "id";
     static final String IDEMPOTENCY_KEY = "idempotency key";
 
+    private static final int FLAG_HAS_DECISION = 4;
+
     private final List<StreamDefinition> streams;
     private final List<FieldsValidator> eventValidators;
     private final List<List<FieldsValidator>> parameterValidators;
     private final int partition;
     private final int partitionCount;
+    private final PartitionComponents components;
 
-    RequestValidator(Schema schema, int partition, int partitionCount) {
+    RequestValidator(Schema schema, int partition, int partitionCount, PartitionComponents components) {
+        this.components = components;
         this.partition = partition;
         this.partitionCount = partitionCount;
         streams = schema.getStreams();
@@ -96,20 +102,24 @@ final class RequestValidator {
 
     PreparedWrite prepareAppend(ByteReader body) {
         StreamDefinition stream = readStream(body);
-        int flags = readFlags(body, PreparedAppend.FLAG_HAS_TIME | PreparedAppend.FLAG_EXCLUDE_CURRENT);
+        int flags =
+                readFlags(body, PreparedAppend.FLAG_HAS_TIME | PreparedAppend.FLAG_EXCLUDE_CURRENT | FLAG_HAS_DECISION);
         boolean hasTime = (flags & PreparedAppend.FLAG_HAS_TIME) != 0;
         byte[] recordKey = readEventKey(body, stream);
         long time = hasTime ? body.readVarLong() : PreparedAppend.NO_TIME;
         if (hasTime && time < 0) {
             throw createInvalidInput("time must be at least 0");
         }
+        DecisionBody guard = (flags & FLAG_HAS_DECISION) != 0 ? readGuard(body, stream, recordKey) : null;
         int fieldsOffset = body.getOffset();
         eventValidators.get(stream.id()).validateFields(body);
-        return new PreparedAppend(
+        PreparedAppend append = new PreparedAppend(
+                stream,
                 recordKey,
                 time,
                 Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()),
                 (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0);
+        return guard == null ? append : new PreparedGuardedAppend(append, guard, components.progress());
     }
 
     /** Reads an event's id and primary key, and returns its record key. */
@@ -129,26 +139,54 @@ final class RequestValidator {
     PreparedWrite prepareDecision(ByteReader reader) {
         DecisionBody body = readDecisionBody(reader);
         requireLocal(findTargetPartition(body), "key");
-        return new PreparedDecision(body);
+        return new PreparedDecision(streams.get(body.streamId()), body, components.progress());
     }
 
+    /** Both steps of a decision validate all of it, so an invalid request binds no idempotency key. */
     private DecisionBody readDecisionBody(ByteReader reader) {
         int bodyOffset = reader.getOffset();
         StreamDefinition stream = readStream(reader);
+        int decisionId = readDecisionId(reader, stream);
+        DecisionDefinition decision = stream.decisions().get(decisionId);
+        if (decision.target() == DecisionTarget.APPEND) {
+            throw createInvalidInput(
+                    "decision %s has target: append, so an append must name it".formatted(decision.name()));
+        }
+        validateKey(reader, IDEMPOTENCY_KEY);
+        validateKey(reader, "key");
+        boolean hasEvent = readFlag(reader, 1);
+        if (hasEvent != (decision.target() == DecisionTarget.EVENT)) {
+            throw createInvalidInput(
+                    "event_id is %s by decision %s".formatted(hasEvent ? "not accepted" : "required", decision.name()));
+        }
+        if (hasEvent) {
+            validateKey(reader, "event_id");
+        }
+        parameterValidators.get(stream.id()).get(decisionId).validateFields(reader);
+        return DecisionBody.decode(Arrays.copyOfRange(reader.getArray(), bodyOffset, reader.getOffset()));
+    }
+
+    /** Reads the decision of an append and its parameters. */
+    private DecisionBody readGuard(ByteReader reader, StreamDefinition stream, byte[] eventKey) {
+        components.restoreGuard().requireAcceptance();
+        int decisionId = readDecisionId(reader, stream);
+        DecisionDefinition decision = stream.decisions().get(decisionId);
+        if (decision.target() != DecisionTarget.APPEND) {
+            throw createInvalidInput(
+                    "decision %s does not have target: append, so an append cannot name it".formatted(decision.name()));
+        }
+        byte[] parameters = reader.readSizedBytes();
+        parameterValidators.get(stream.id()).get(decisionId).validateFields(new ByteReader(parameters));
+        return DecisionBody.forAppend(eventKey, decisionId, parameters);
+    }
+
+    private static int readDecisionId(ByteReader reader, StreamDefinition stream) {
         int decisionId = reader.readVarInt();
         if (decisionId >= stream.decisions().size()) {
             throw new VelocityException(
                     ErrorCode.UNKNOWN_DECISION, "stream %s has no decision id=%d".formatted(stream.name(), decisionId));
         }
-        validateKey(reader, IDEMPOTENCY_KEY);
-        validateKey(reader, "key");
-        if (!readFlag(reader, 1)) {
-            throw createInvalidInput("event_id is required by decision "
-                    + stream.decisions().get(decisionId).name());
-        }
-        validateKey(reader, "event_id");
-        parameterValidators.get(stream.id()).get(decisionId).validateFields(reader);
-        return DecisionBody.decode(Arrays.copyOfRange(reader.getArray(), bodyOffset, reader.getOffset()));
+        return decisionId;
     }
 
     private int findTargetPartition(DecisionBody body) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteReader;
@@ -23,7 +24,10 @@ final class Answers {
             String bodyHex,
             String reason,
             String decisionId,
-            Map<String, Object> fields) {}
+            Map<String, Object> fields,
+            Map<String, Object> state) {}
+
+    record GuardedAppend(Decision decision, Append append) {}
 
     record Decision(boolean replayed, Outcome outcome) {}
 
@@ -50,6 +54,10 @@ final class Answers {
         return answer;
     }
 
+    static GuardedAppend readGuardedAppend(ByteReader reader, StreamDefinition stream) {
+        return new GuardedAppend(new Decision(reader.readBoolean(), readOutcome(reader, stream)), readAppend(reader));
+    }
+
     static Outcome readOutcome(ByteReader reader, StreamDefinition stream) {
         Position position = Position.read(reader, 0);
         long time = reader.readVarLong();
@@ -59,16 +67,23 @@ final class Answers {
         assertThat(approved).isEqualTo(reason.isEmpty());
         String decisionId = HexFormat.of().formatHex(reader.readBytes(16));
         ByteReader fields = new ByteReader(reader.readBytes(reader.readInt()));
-        return new Outcome(position, time, bodyHex, reason, decisionId, readFields(fields, stream));
+        return new Outcome(
+                position,
+                time,
+                bodyHex,
+                reason,
+                decisionId,
+                readFields(fields, stream.fields()),
+                readFields(new ByteReader(reader.readBytes(reader.readInt())), stream.stateFields()));
     }
 
     static @Nullable Event readEvent(ByteReader reader, StreamDefinition stream) {
         return reader.readBoolean()
-                ? new Event(reader.readVarLong(), Position.read(reader, 0), readFields(reader, stream))
+                ? new Event(reader.readVarLong(), Position.read(reader, 0), readFields(reader, stream.fields()))
                 : null;
     }
 
-    private static Map<String, Object> readFields(ByteReader reader, StreamDefinition stream) {
+    static Map<String, Object> readFields(ByteReader reader, List<FieldDefinition> definitions) {
         Map<String, Object> fields = new HashMap<>();
         int previousId = -1;
         while (reader.hasRemaining()) {
@@ -76,7 +91,7 @@ final class Answers {
             assertThat(header / 2).isGreaterThan(previousId);
             previousId = header / 2;
             Object value = header % 2 == 1 ? PackedText.read(reader) : Long.valueOf(reader.readSignedVarLong());
-            fields.put(stream.fields().get(previousId).name(), value);
+            fields.put(definitions.get(previousId).name(), value);
         }
         return fields;
     }

@@ -123,17 +123,30 @@ class DecisionTest {
         assertThat(Position.read(replica.executeWrite(BIND, body, NOW), 0).offset())
                 .isEqualTo(3);
         execute(body, NOW);
-        for (FrameType step : List.of(BIND, DECIDE)) {
-            for (byte[] other : List.of(
-                    requests.encodeDecision("refund", "k", "c1", "e1", Map.of("amount", 11)),
-                    requests.encodeDecision("refund", "k", "c2", "e1", Map.of("amount", 10)),
-                    requests.encodeDecision("refund", "k", "c1", "e2", Map.of("amount", 10)),
-                    requests.encodeDecision("check", "k", "c1", "e1", Map.of("divisor", 10)))) {
-                assertThatThrownBy(() -> replica.executeWrite(step, other, NOW))
-                        .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
-            }
+        byte[] otherCard = requests.encodeDecision("refund", "k", "c2", "e1", Map.of("amount", 10));
+        assertThatThrownBy(() -> replica.executeWrite(BIND, otherCard, NOW))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
+        for (byte[] other : List.of(
+                requests.encodeDecision("refund", "k", "c1", "e1", Map.of("amount", 11)),
+                otherCard,
+                requests.encodeDecision("refund", "k", "c1", "e2", Map.of("amount", 10)),
+                requests.encodeDecision("check", "k", "c1", "e1", Map.of("divisor", 10)))) {
+            assertThatThrownBy(() -> replica.executeWrite(DECIDE, other, NOW))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
         }
         assertThat(readCharge().fields()).containsEntry("refunded", 10L);
+    }
+
+    @Test
+    void executesACorrectedRequestAfterTheFirstWasOnlyBound() {
+        appendCharge("e1", Map.of("amount", 100));
+        byte[] refused = requests.encodeDecision("refund", "k", "c1", "e2", Map.of("amount", 90));
+        byte[] corrected = requests.encodeDecision("refund", "k", "c1", "e1", Map.of("amount", 10));
+        replica.executeWrite(BIND, refused, NOW);
+        replica.executeWrite(BIND, corrected, NOW);
+        assertThat(execute(corrected, NOW).outcome().fields()).containsEntry("refunded", 10L);
+        assertThatThrownBy(() -> execute(refused, NOW))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
     }
 
     @Test

@@ -42,13 +42,34 @@ record Requests(Schema schema, int streamId) {
         return writeFields(body, getStream().fields(), fields).toByteArray();
     }
 
-    byte[] encodeDecision(String name, String idempotencyKey, String key, String eventId, Map<String, ?> parameters) {
-        int decisionId = getStream().decisions().stream()
-                .map(DecisionDefinition::name)
-                .toList()
-                .indexOf(name);
+    byte[] encodeGuardedAppend(
+            String id, String key, @Nullable Long time, Map<String, ?> fields, String name, Map<String, ?> parameters) {
+        ByteWriter body = new ByteWriter().writeVarLong(streamId).writeByte(time == null ? 4 : 5);
+        writeText(writeText(body, id), key);
+        if (time != null) {
+            body.writeVarLong(time);
+        }
+        int decisionId = getDecisionId(name);
+        List<FieldDefinition> definitions =
+                getStream().decisions().get(decisionId).parameters();
+        body.writeVarLong(decisionId)
+                .writeSizedBytes(
+                        writeFields(new ByteWriter(), definitions, parameters).toByteArray());
+        return writeFields(body, getStream().fields(), fields).toByteArray();
+    }
+
+    byte[] encodeStateRead(String key) {
+        return writeText(new ByteWriter().writeVarLong(streamId), key).toByteArray();
+    }
+
+    byte[] encodeDecision(
+            String name, String idempotencyKey, String key, @Nullable String eventId, Map<String, ?> parameters) {
+        int decisionId = getDecisionId(name);
         ByteWriter body = new ByteWriter().writeVarLong(streamId).writeVarLong(decisionId);
-        writeText(writeText(writeText(body, idempotencyKey), key).writeBoolean(true), eventId);
+        writeText(writeText(body, idempotencyKey), key).writeBoolean(eventId != null);
+        if (eventId != null) {
+            writeText(body, eventId);
+        }
         return writeFields(body, getStream().decisions().get(decisionId).parameters(), parameters)
                 .toByteArray();
     }
@@ -78,6 +99,13 @@ record Requests(Schema schema, int streamId) {
 
     static byte[] encodeText(String text) {
         return writeText(new ByteWriter(), text).toByteArray();
+    }
+
+    private int getDecisionId(String name) {
+        return getStream().decisions().stream()
+                .map(DecisionDefinition::name)
+                .toList()
+                .indexOf(name);
     }
 
     private static ByteWriter writeFields(ByteWriter writer, List<FieldDefinition> fields, Map<String, ?> values) {

@@ -74,12 +74,14 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
     }
 
     /** A stream of events. The first of {@code keys} is the primary key. */
-    public record Stream(String name, List<Field> fields, List<Key> keys, List<Decision> decisions) {
+    public record Stream(
+            String name, List<Field> fields, List<Key> keys, List<Field> stateFields, List<Decision> decisions) {
         static Stream read(ByteReader reader) {
             Stream stream = new Stream(
                     reader.readString(),
                     reader.readList(Field::read),
                     reader.readList(Key::read),
+                    reader.readList(Field::read),
                     reader.readList(Decision::read));
             if (stream.keys.isEmpty()
                     || stream.keys.stream().anyMatch(key -> !key.isAmongFields(stream.fields.size()))) {
@@ -90,7 +92,7 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
 
         void write(ByteWriter writer) {
             writer.writeString(name).writeList(fields, Field::write).writeList(keys, Key::write);
-            writer.writeList(decisions, Decision::write);
+            writer.writeList(stateFields, Field::write).writeList(decisions, Decision::write);
         }
     }
 

@@ -69,6 +69,7 @@ class WireEncodingTest {
                         "transactions",
                         List.of(field),
                         List.of(new SchemaDescriptor.Key("card", 0, List.of("count"))),
+                        List.of(field),
                         List.of(new SchemaDescriptor.Decision("refund", List.of(field))))));
         Welcome welcome = new Welcome(
                 2,

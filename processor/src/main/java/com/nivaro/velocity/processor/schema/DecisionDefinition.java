@@ -5,21 +5,32 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * A decision on a stored event.
+ * A declared decision. Every expression is evaluated on the values from before any update.
  *
  * @param requirements checked in order; the first that is false declines
- * @param updates by id of a mutable field; all are evaluated on the values before the update
+ * @param eventUpdates on approval, by id of a mutable field
+ * @param stateUpdates on approval, by id of a state field
+ * @param declineUpdates on a declined append, by id of a mutable field; if empty, the event counts in no aggregate
  */
 public record DecisionDefinition(
         String name,
+        DecisionTarget target,
         List<FieldDefinition> parameters,
         List<Requirement> requirements,
-        Map<Integer, Expression> updates) {
+        Map<Integer, Expression> eventUpdates,
+        Map<Integer, Expression> stateUpdates,
+        Map<Integer, Expression> declineUpdates) {
     /** The reason of a decline because the target event is not stored. */
     public static final String EVENT_NOT_FOUND = "event_not_found";
 
+    /** The reason of a decline because the append of the target event was declined and counts in no aggregate. */
+    public static final String EVENT_REJECTED = "event_rejected";
+
     /** The reason of a decline because an expression overflowed, divided by zero or read an absent value. */
     public static final String EXPRESSION_ERROR = "expression_error";
+
+    /** The reason of a decline because of {@link Expression#exceedsCostLimit}. */
+    public static final String COST_LIMIT_EXCEEDED = "cost_limit_exceeded";
 
     /** The reason of a decline because an updated value violates the limits of its field. */
     public static final String UPDATE_OUT_OF_RANGE = "update_out_of_range";

@@ -7,22 +7,42 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Parses one member of a stream's {@code decisions}. */
+/** Parses {@code decisions} and {@code required_decision} of a stream. */
 final class DecisionParser {
-    private DecisionParser() {}
+    private final List<FieldDefinition> fields;
+    private final List<FieldDefinition> stateFields;
+    private final KeyDefinition primaryKey;
 
-    static DecisionDefinition parseDecision(
-            YamlValue decision, List<FieldDefinition> fields, KeyDefinition primaryKey) {
-        decision.requireKnownKeys("target", "parameters", "require", "update");
-        YamlValue target = decision.getMember("target");
-        if (!target.getText().equals("event")) {
-            throw target.createError("unknown target '%s'; expected event".formatted(target.getText()));
+    DecisionParser(List<FieldDefinition> fields, List<FieldDefinition> stateFields, KeyDefinition primaryKey) {
+        this.fields = fields;
+        this.stateFields = stateFields;
+        this.primaryKey = primaryKey;
+    }
+
+    /** Returns the id of the decision that every append must name, or {@link StreamDefinition#NO_DECISION}. */
+    static int parseRequiredDecision(YamlValue stream, List<DecisionDefinition> decisions) {
+        YamlValue reference = stream.findMember("required_decision");
+        if (reference == null) {
+            return StreamDefinition.NO_DECISION;
         }
+        int decisionId =
+                decisions.stream().map(DecisionDefinition::name).toList().indexOf(reference.getText());
+        if (decisionId < 0 || decisions.get(decisionId).target() != DecisionTarget.APPEND) {
+            throw reference.createError(
+                    "the stream has no decision %s with target: append".formatted(reference.getText()));
+        }
+        return decisionId;
+    }
+
+    DecisionDefinition parseDecision(YamlValue decision) {
+        decision.requireKnownKeys("target", "parameters", "require", "update", "on_decline");
+        DecisionTarget target = parseTarget(decision.getMember("target"));
         List<FieldDefinition> parameters = new ArrayList<>();
         for (YamlValue parameter : decision.getMembersOf("parameters")) {
             parameters.add(FieldParser.parseField(parameter, parameters.size(), false));
         }
-        ExpressionCompiler compiler = new ExpressionCompiler(parameters, fields, primaryKey);
+        ExpressionCompiler compiler = new ExpressionCompiler(
+                parameters, target == DecisionTarget.KEY ? null : fields, stateFields, primaryKey);
         List<Requirement> requirements = new ArrayList<>();
         for (YamlValue requirement : decision.getElementsOf("require")) {
             requirement.requireKnownKeys("condition", "reason");
@@ -30,15 +50,73 @@ final class DecisionParser {
                     compiler.compileExpression(requirement.getMember("condition"), FieldType.BOOL),
                     requirement.getMember("reason").getIdentifier()));
         }
-        Map<Integer, Expression> updates = new HashMap<>();
+        Map<Integer, Expression> eventUpdates = new HashMap<>();
+        Map<Integer, Expression> stateUpdates = new HashMap<>();
         for (YamlValue update : decision.getMembersOf("update")) {
-            FieldDefinition field = FieldParser.resolveField(fields, update.name(), update);
-            if (!field.mutable()) {
-                throw update.createError("only a field under mutable_fields can be updated");
+            if (isStateField(update.name())) {
+                addUpdate(stateFields, update, compiler, stateUpdates);
+            } else if (target == DecisionTarget.KEY) {
+                throw update.createError("a decision with target: key can update only a field under state");
+            } else {
+                addUpdate(fields, update, compiler, eventUpdates);
             }
-            updates.put(field.id(), compiler.compileExpression(update, field.type()));
         }
         return new DecisionDefinition(
-                decision.name(), List.copyOf(parameters), List.copyOf(requirements), Map.copyOf(updates));
+                decision.name(),
+                target,
+                List.copyOf(parameters),
+                List.copyOf(requirements),
+                Map.copyOf(eventUpdates),
+                Map.copyOf(stateUpdates),
+                parseDeclineUpdates(decision, target, compiler));
+    }
+
+    private Map<Integer, Expression> parseDeclineUpdates(
+            YamlValue decision, DecisionTarget target, ExpressionCompiler compiler) {
+        YamlValue section = decision.findMember("on_decline");
+        if (section == null) {
+            return Map.of();
+        }
+        if (target != DecisionTarget.APPEND) {
+            throw section.createError("only a decision with target: append stores anything when it declines");
+        }
+        Map<Integer, Expression> updates = new HashMap<>();
+        for (YamlValue update : section.getMembers()) {
+            if (isStateField(update.name())) {
+                throw update.createError("a decline cannot update a field under state");
+            }
+            addUpdate(fields, update, compiler, updates);
+        }
+        if (updates.isEmpty()) {
+            throw section.createError("expected at least one mutable field that marks the declined event");
+        }
+        return Map.copyOf(updates);
+    }
+
+    private boolean isStateField(String name) {
+        return stateFields.stream().anyMatch(field -> field.name().equals(name));
+    }
+
+    private static void addUpdate(
+            List<FieldDefinition> candidates,
+            YamlValue update,
+            ExpressionCompiler compiler,
+            Map<Integer, Expression> updates) {
+        FieldDefinition field = FieldParser.resolveField(candidates, update.name(), update);
+        if (!field.mutable()) {
+            throw update.createError("only a field under mutable_fields or state can be updated");
+        }
+        updates.put(field.id(), compiler.compileExpression(update, field.type()));
+    }
+
+    private static DecisionTarget parseTarget(YamlValue target) {
+        return switch (target.getText()) {
+            case "event" -> DecisionTarget.EVENT;
+            case "key" -> DecisionTarget.KEY;
+            case "append" -> DecisionTarget.APPEND;
+            default ->
+                throw target.createError(
+                        "unknown target '%s'; expected event, key or append".formatted(target.getText()));
+        };
     }
 }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compiles the CEL expressions of one decision or filter. Their cost is bounded at compile time: the text is short and there
@@ -68,12 +69,19 @@ final class ExpressionCompiler {
 
     private final Cel cel;
 
-    ExpressionCompiler(List<FieldDefinition> parameters, List<FieldDefinition> fields, KeyDefinition primaryKey) {
-        this(Map.of(
-                Expression.PARAMETERS, createStruct("Parameters", getMemberTypes(parameters)),
-                Expression.EVENT, createEventType(fields),
-                Expression.AGGREGATES, createAggregatesType(primaryKey),
-                Expression.NOW, SimpleType.INT));
+    /** Creates the compiler of a decision. {@code fields} is null if the decision has no event. */
+    ExpressionCompiler(
+            List<FieldDefinition> parameters,
+            @Nullable List<FieldDefinition> fields,
+            List<FieldDefinition> stateFields,
+            KeyDefinition primaryKey) {
+        this(ImmutableMap.<String, CelType>builder()
+                .put(Expression.PARAMETERS, createStruct("Parameters", getMemberTypes(parameters)))
+                .putAll(fields == null ? Map.of() : Map.of(Expression.EVENT, createEventType(fields)))
+                .put(Expression.STATE, createStruct("State", getMemberTypes(stateFields)))
+                .put(Expression.AGGREGATES, createAggregatesType(primaryKey))
+                .put(Expression.NOW, SimpleType.INT)
+                .buildOrThrow());
     }
 
     /** Creates a compiler for {@code where}, which sees only the event. */
@@ -115,7 +123,7 @@ final class ExpressionCompiler {
                 throw source.createError("the expression has type %s; expected %s"
                         .formatted(tree.getResultType().name(), expectedType.name()));
             }
-            return new Expression(cel.createProgram(tree), toJavaClass(resultType));
+            return new Expression(cel.createProgram(tree), toJavaClass(resultType), tree);
         } catch (CelValidationException exception) {
             throw source.createError(
                     "invalid expression: " + exception.getErrors().getFirst().getMessage());

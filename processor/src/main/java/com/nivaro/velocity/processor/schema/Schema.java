@@ -66,16 +66,52 @@ public final class Schema {
         return streams;
     }
 
+    public boolean hasRetention() {
+        return streams.stream().anyMatch(StreamDefinition::hasRetention);
+    }
+
     private static StreamDefinition parseStream(YamlValue stream, int streamId) {
-        stream.requireKnownKeys("fields", "mutable_fields", "primary_key", "composite_keys", "aggregates", "decisions");
+        stream.requireKnownKeys(
+                "fields",
+                "mutable_fields",
+                "primary_key",
+                "composite_keys",
+                "aggregates",
+                "state",
+                "decisions",
+                "required_decision",
+                "retention");
         List<FieldDefinition> fields = new ArrayList<>();
         stream.getMember("fields").getMembers().forEach(field -> addField(fields, field, false));
         stream.getMembersOf("mutable_fields").forEach(field -> addField(fields, field, true));
         List<KeyDefinition> keys = KeyParser.parseKeys(stream, streamId, fields);
+        List<FieldDefinition> stateFields = parseStateFields(stream, fields);
+        DecisionParser parser = new DecisionParser(fields, stateFields, keys.getFirst());
         List<DecisionDefinition> decisions = stream.getMembersOf("decisions").stream()
-                .map(decision -> DecisionParser.parseDecision(decision, fields, keys.getFirst()))
+                .map(parser::parseDecision)
                 .toList();
-        return new StreamDefinition(streamId, stream.name(), List.copyOf(fields), keys, decisions);
+        YamlValue retention = stream.findMember("retention");
+        return new StreamDefinition(
+                streamId,
+                stream.name(),
+                List.copyOf(fields),
+                keys,
+                stateFields,
+                decisions,
+                DecisionParser.parseRequiredDecision(stream, decisions),
+                retention == null ? StreamDefinition.NO_RETENTION : WindowParser.parseDurationMillis(retention));
+    }
+
+    /** A name under {@code update} may be a mutable field or a state field, so the two must not share a name. */
+    private static List<FieldDefinition> parseStateFields(YamlValue stream, List<FieldDefinition> fields) {
+        List<FieldDefinition> stateFields = new ArrayList<>();
+        for (YamlValue declaration : stream.getMembersOf("state")) {
+            if (fields.stream().anyMatch(field -> field.name().equals(declaration.name()))) {
+                throw declaration.createError("the name is already declared under fields or mutable_fields");
+            }
+            stateFields.add(FieldParser.parseField(declaration, stateFields.size(), true));
+        }
+        return List.copyOf(stateFields);
     }
 
     private static void addField(List<FieldDefinition> fields, YamlValue declaration, boolean mutable) {

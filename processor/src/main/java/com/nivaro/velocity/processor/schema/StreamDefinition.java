@@ -3,16 +3,41 @@ package com.nivaro.velocity.processor.schema;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.List;
 
-/** A stream of events. The index of a field, key or decision is its id, and the first key is the primary key. */
+/**
+ * A stream of events. The index of a field, key or decision is its id, and the first key is the primary key.
+ *
+ * @param stateFields the values that decisions keep for each primary key
+ * @param requiredDecisionId the decision that every append must name, or {@link #NO_DECISION}
+ * @param retentionMillis how long after its time an event is stored, or {@link #NO_RETENTION}
+ */
 public record StreamDefinition(
         int id,
         String name,
         List<FieldDefinition> fields,
         List<KeyDefinition> keys,
-        List<DecisionDefinition> decisions) {
+        List<FieldDefinition> stateFields,
+        List<DecisionDefinition> decisions,
+        int requiredDecisionId,
+        long retentionMillis) {
+    public static final int NO_DECISION = -1;
+
+    /** Events are stored for ever. */
+    public static final long NO_RETENTION = 0;
 
     public KeyDefinition getPrimaryKey() {
         return keys.getFirst();
+    }
+
+    public boolean hasState() {
+        return !stateFields.isEmpty();
+    }
+
+    public boolean hasRetention() {
+        return retentionMillis != NO_RETENTION;
+    }
+
+    public boolean isExpired(long eventTime, long logTime) {
+        return hasRetention() && eventTime <= logTime - retentionMillis;
     }
 
     SchemaDescriptor.Stream toDescriptor() {
@@ -20,6 +45,7 @@ public record StreamDefinition(
                 name,
                 fields.stream().map(FieldDefinition::toDescriptor).toList(),
                 keys.stream().map(KeyDefinition::toDescriptor).toList(),
+                stateFields.stream().map(FieldDefinition::toDescriptor).toList(),
                 decisions.stream().map(DecisionDefinition::toDescriptor).toList());
     }
 }

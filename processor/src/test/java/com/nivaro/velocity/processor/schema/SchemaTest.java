@@ -76,7 +76,7 @@ class SchemaTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             streams:             | stream:                 | 1  | unknown key; expected one of streams
-            primary_key: card    | retention: 1d           | 11 | unknown key
+            primary_key: card    | expiration: 1d          | 11 | unknown key
             primary_key: card    | `#`                     | 2  | missing key primary_key
             primary_key: card    | primary_key: pan        | 11 | the stream has no field pan
             primary_key: card    | primary_key: amount     | 11 | a key must be an immutable string field
@@ -103,7 +103,7 @@ class SchemaTest {
             window: 5m           | window: 5               | 16 | not a duration
             window: 5m           | window: 0s              | 16 | outside 1ms to 3660d
             window: 5m           | window: 999999999999d   | 16 | outside 1ms to 3660d
-            target: event        | target: key             | 19 | unknown target 'key'
+            target: event        | target: card            | 19 | unknown target 'card'
             - {condition         | {condition              | 21 | expected a sequence
             reason: exceeds      | reason: ''              | 22 | is not a name
             <= event.amount      | <= event.amout          | 22 | undefined field 'amout'

@@ -94,7 +94,8 @@ class HttpApiTest {
         assertThat(bounded.get("sources").get(0).propertyNames()).containsExactly("partition", "offset");
         assertAggregates(bounded, 1, 7);
         assertThat(readKey(card + "/events/e%2F1", "").get("fields"))
-                .hasToString("{\"card\":\"a+b/c é%\",\"merchant\":\"shop 1\",\"amount\":7,\"refunded\":0}");
+                .hasToString(
+                        "{\"card\":\"a+b/c é%\",\"merchant\":\"shop 1\",\"amount\":7,\"refunded\":0,\"declined\":false,\"reversed\":false}");
         assertThat(reader.get(STREAM + "/keys/" + card + "/events/absent" + LONG_TIMEOUT)
                         .requireProblem(404, "not_found", "event")
                         .propertyNames())

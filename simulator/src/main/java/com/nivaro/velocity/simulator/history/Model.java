@@ -44,7 +44,7 @@ final class Model {
 
     private final Map<Integer, Charge> chargesById = new TreeMap<>();
     private final Map<Integer, Decision> decisionsByKey = new TreeMap<>();
-    private final Map<Integer, Refund> bindingsByKey = new HashMap<>();
+    private final Map<Integer, String> boundCardsByKey = new HashMap<>();
 
     Model(List<Exchange> exchanges, List<Append> submittedAppends) {
         collectCharges(exchanges, submittedAppends);
@@ -146,8 +146,8 @@ final class Model {
     }
 
     private void addBinding(Refund refund, Exchange exchange) {
-        Refund bound = bindingsByKey.computeIfAbsent(refund.idempotencyKey(), _ -> refund);
-        P1_ONE_OUTCOME_PER_KEY.check(bound.equals(refund), "the key was bound to two payloads", exchange, bound);
+        String card = boundCardsByKey.computeIfAbsent(refund.idempotencyKey(), _ -> refund.card());
+        P1_ONE_OUTCOME_PER_KEY.check(card.equals(refund.card()), "the key was bound to two cards", exchange, card);
     }
 
     private void addDecision(Refund refund, Decided answer, Set<Integer> firstAnswers, Exchange exchange) {
@@ -168,13 +168,19 @@ final class Model {
             Charge charge = chargesById.get(append.id());
             P1_ONE_EFFECT_PER_EVENT.check(
                     charge != null && !charge.append().equals(append), "a conflict without another payload", exchange);
+        } else if (exchange.operation() instanceof Refund refund) {
+            Decision decision = decisionsByKey.get(refund.idempotencyKey());
+            P1_ONE_OUTCOME_PER_KEY.check(
+                    decision != null && !decision.refund().equals(refund),
+                    "a conflict without the outcome of another payload",
+                    exchange);
         } else {
             P1_ONE_OUTCOME_PER_KEY.check(
                     exchange.operation() instanceof Bind(Refund refund)
-                            && !bindingsByKey
-                                    .getOrDefault(refund.idempotencyKey(), refund)
-                                    .equals(refund),
-                    "a conflict without another payload",
+                            && !boundCardsByKey
+                                    .getOrDefault(refund.idempotencyKey(), refund.card())
+                                    .equals(refund.card()),
+                    "a conflict without another card",
                     exchange);
         }
     }

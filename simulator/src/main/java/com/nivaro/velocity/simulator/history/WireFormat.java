@@ -160,6 +160,7 @@ public final class WireFormat {
         String reason = reader.readString();
         String decisionId = HexFormat.of().formatHex(reader.readBytes(DECISION_ID_BYTES));
         Map<Integer, Object> fields = readFields(new ByteReader(reader.readBytes(reader.readInt())));
+        reader.skipBytes(reader.readInt());
         return new Outcome(
                 position, time, isApproved, reason, decisionId, (Long) fields.getOrDefault(REFUNDED_FIELD, 0L));
     }

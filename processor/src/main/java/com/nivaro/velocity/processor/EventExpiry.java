@@ -1,0 +1,35 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.ByteReader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Expires the events of streams that have a retention. Bindings, outcomes and key state never expire. */
+record EventExpiry(List<StreamDefinition> streams, long logTime) implements RecordExpiry {
+    static RecordExpiry create(Schema schema, long logTime) {
+        return new EventExpiry(schema.hasRetention() ? schema.getStreams() : List.of(), logTime);
+    }
+
+    @Override
+    public boolean isExpired(byte[] key, byte[] value) {
+        StreamDefinition stream = findExpiringStream(key);
+        return stream != null && stream.isExpired(EventRecord.decode(value).time(), logTime);
+    }
+
+    /** A purge copies every live record, so it waits for half a retention, when a third of a steady stream has expired. */
+    @Override
+    public long getPurgeTime(byte[] key, byte[] value) {
+        StreamDefinition stream = findExpiringStream(key);
+        return stream == null ? NEVER : EventRecord.decode(value).time() + stream.retentionMillis() * 3 / 2;
+    }
+
+    private @Nullable StreamDefinition findExpiringStream(byte[] key) {
+        if (streams.isEmpty() || !RecordKeys.isEventKey(key)) {
+            return null;
+        }
+        StreamDefinition stream = streams.get(RecordKeys.readStreamId(new ByteReader(key)));
+        return stream.hasRetention() ? stream : null;
+    }
+}

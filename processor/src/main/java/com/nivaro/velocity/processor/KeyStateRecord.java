@@ -1,0 +1,29 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** The value of a key state's record: {@code u8} version, then the {@code fields} that a decision has set. */
+final class KeyStateRecord {
+    private static final int VERSION = 1;
+
+    /** The state of a key that no decision has updated. Never modified. */
+    static final byte[] EMPTY = {VERSION};
+
+    private KeyStateRecord() {}
+
+    static byte[] encodeValue(byte[] fields) {
+        return new ByteWriter().writeByte(VERSION).writeBytes(fields).toByteArray();
+    }
+
+    /** Returns the stored values and the defaults. */
+    static FieldValues decodeValue(StreamDefinition stream, byte @Nullable [] value) {
+        ByteReader reader =
+                FormatVersions.readVersion(new ByteReader(value == null ? EMPTY : value), VERSION, "key state record");
+        FieldValues values = new FieldValues(stream.stateFields());
+        values.loadFields(reader.getArray(), reader.getOffset(), reader.getRemaining());
+        return values;
+    }
+}

@@ -1,0 +1,46 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import org.jspecify.annotations.Nullable;
+
+/** An event with a decision. The event's record holds the outcome, so its identity deduplicates both. */
+record PreparedGuardedAppend(PreparedAppend append, DecisionBody body, ApplyProgress progress)
+        implements PreparedWrite {
+    @Override
+    public byte[][] getRecordKeys() {
+        return readsKeyState() ? new byte[][] {append.recordKey(), body.createStateKey()} : append.getRecordKeys();
+    }
+
+    @Override
+    public boolean readsKeyState() {
+        return append.stream().hasState();
+    }
+
+    @Override
+    public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        EventRecord original = EventRecord.findRetained(append.stream(), stored[0], timeMillis);
+        if (original != null) {
+            writeRepetition(original, entry);
+            return;
+        }
+        String violation = append.findViolation(body.decisionId(), timeMillis);
+        if (violation == null) {
+            int prefixOffset = CommandType.GUARDED_APPEND.beginCommand(entry);
+            KeyStateUpdates.writeSnapshot(append.stream(), progress, stored, entry.writeSizedBytes(body.array()));
+            SizePrefix.endContent(append.writeAppendBody(entry), prefixOffset);
+        } else {
+            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
+        }
+    }
+
+    private void writeRepetition(EventRecord original, ByteWriter entry) {
+        byte[] outcome = original.findOutcome();
+        if (outcome != null && append.repeatsEvent(original) && OutcomeRecord.hasBody(outcome, body)) {
+            int prefixOffset = CommandType.GUARDED_DUPLICATE.beginCommand(entry);
+            SizePrefix.endContent(append.writeDuplicateBody(original, entry.writeSizedBytes(outcome)), prefixOffset);
+        } else {
+            CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE, entry);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package com.nivaro.velocity.processor.schema;
+
+/** What a decision acts on. Every decision also sees the aggregates and the state of the primary key. */
+public enum DecisionTarget {
+    /** A stored event. An idempotency key deduplicates the request. */
+    EVENT,
+    /** A primary key, without an event. An idempotency key deduplicates the request. */
+    KEY,
+    /** The event that is being appended, whose identity deduplicates the request. */
+    APPEND
+}
