@@ -19,10 +19,6 @@ public record AppendOptions(@Nullable Duration timeout, List<String> include, bo
         include = List.copyOf(include);
     }
 
-    public AppendOptions(@Nullable Duration timeout, List<String> include) {
-        this(timeout, include, false);
-    }
-
     public AppendOptions withTimeout(Duration requestTimeout) {
         return new AppendOptions(requestTimeout, include, excludeCurrent);
     }

@@ -18,9 +18,15 @@ public final class Inputs {
                 fields: {card: string, merchant: string, amount: int, online: {type: bool, optional: true}}
                 mutable_fields: {refunded: {type: int, default: 0}}
                 primary_key: card
+                composite_keys: {pair: [card, merchant]}
                 aggregates:
                   card: {count: {function: count, window: 1s}, spend: {function: sum, field: amount, window: 30d}}
                   merchant: {count: {function: count, window: 5m}, spend: {function: sum, field: amount, window: 5m}}
+                  pair:
+                    largest: {function: max, field: amount, window: day, time_zone: UTC}
+                    cards: {function: count_distinct, field: card, window: 1h, cap: 2}
+                    first_merchant: {function: first, field: merchant, window: lifetime}
+                    refunded: {function: avg, field: refunded, window: 1m, where: event.amount > 5}
                 decisions:
                   refund:
                     target: event

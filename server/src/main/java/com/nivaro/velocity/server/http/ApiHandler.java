@@ -16,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Translates complete HTTP requests into calls of the client. Thread-safe. */
@@ -113,13 +112,7 @@ final class ApiHandler {
                 return CompletableFuture.failedFuture(refusal);
             }
         }
-        return client.appendAsync(
-                stream,
-                append.event(),
-                append.include().isEmpty()
-                        ? options
-                        : options.withInclude(Stream.concat(options.include().stream(), append.include().stream())
-                                .toList()));
+        return client.appendAsync(stream, append.event(), append.addOptions(options));
     }
 
     private CompletableFuture<?> appendBatch(String stream, RequestTarget target, ByteWriter body, Caller caller) {
@@ -161,7 +154,10 @@ final class ApiHandler {
 
     /** The default timeout grows by one millisecond per event of a batch. */
     private static AppendOptions getAppendOptions(RequestTarget target, int batchSize) {
-        return new AppendOptions(target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize), target.getValues("include"));
+        return new AppendOptions(
+                target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize),
+                target.getValues("include"),
+                target.getBoolean("exclude_current"));
     }
 
     private static ReadOptions getReadOptions(RequestTarget target) {

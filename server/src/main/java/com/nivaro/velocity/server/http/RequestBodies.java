@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -8,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the request bodies of {@code docs/http-api.md}. The client checks them against the schema. */
@@ -15,8 +17,17 @@ final class RequestBodies {
     private static final int MAX_BATCH_SIZE = 10_000;
     private static final int MAX_INCLUDE_COUNT = 64;
 
-    /** An event and the secondary keys to include in its answer. */
-    record Append(Event event, List<String> include) {}
+    /** An event and what its answer includes. */
+    record Append(Event event, List<String> include, boolean excludeCurrent) {
+        /** Adds the event's own options to those of the query. */
+        AppendOptions addOptions(AppendOptions options) {
+            if (!include.isEmpty()) {
+                options = options.withInclude(Stream.concat(options.include().stream(), include.stream())
+                        .toList());
+            }
+            return excludeCurrent ? options.withExcludeCurrent(true) : options;
+        }
+    }
 
     /** One element of the POST form of reads: a stored event if {@code eventId} is set, otherwise aggregates. */
     record KeyRead(
@@ -30,7 +41,8 @@ final class RequestBodies {
             case "time" -> json.readLong(name);
             case "fields" -> json.readObject(name, json::readScalar);
             case "include" -> json.readArray(name, MAX_INCLUDE_COUNT, () -> json.readString("include[]"));
-            default -> throw createUnknownMemberError(name, "id, time, fields, include");
+            case "exclude_current" -> json.readBoolean(name);
+            default -> throw createUnknownMemberError(name, "id, time, fields, include, exclude_current");
         });
         Event event = Event.withId(getString(members, "id"));
         if (members.get("time") instanceof Long time) {
@@ -49,7 +61,8 @@ final class RequestBodies {
                 event,
                 members.get("include") instanceof List<?> names
                         ? names.stream().map(String.class::cast).toList()
-                        : List.of());
+                        : List.of(),
+                members.get("exclude_current") instanceof Boolean flag && flag);
     }
 
     static KeyRead readKeyRead(StrictJsonReader json) {

@@ -6,9 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The method, path and query parameters of each operation. In a path, {@code *} matches any one segment. */
 enum Route {
-    APPEND(HttpMethod.POST, "/v1/streams/*/events", "include"),
+    APPEND(HttpMethod.POST, "/v1/streams/*/events", "include exclude_current"),
     READ_KEY(HttpMethod.GET, "/v1/streams/*/keys/*/*", "min_position max_staleness_ms sources"),
-    APPEND_BATCH(HttpMethod.POST, "/v1/streams/*/events/batch", "include"),
+    APPEND_BATCH(HttpMethod.POST, "/v1/streams/*/events/batch", "include exclude_current"),
     READ_KEYS(HttpMethod.POST, "/v1/streams/*/keys/read", "min_position max_staleness_ms sources"),
     READ_EVENT(HttpMethod.GET, "/v1/streams/*/keys/*/*/events/*", "min_position max_staleness_ms"),
     DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", ""),

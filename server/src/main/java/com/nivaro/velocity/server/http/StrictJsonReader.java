@@ -124,6 +124,13 @@ final class StrictJsonReader {
         };
     }
 
+    boolean readBoolean(String name) {
+        if (!parser.currentToken().isBoolean()) {
+            throw createInputError("'%s' must be true or false".formatted(name));
+        }
+        return parser.getBooleanValue();
+    }
+
     private void requireToken(JsonToken expectedToken, String name, String description) {
         if (parser.currentToken() != expectedToken) {
             throw createInputError("'%s' must be %s".formatted(name, description));
