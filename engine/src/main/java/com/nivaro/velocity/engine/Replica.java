@@ -309,6 +309,11 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     @Override
+    public void onTargetChanged() {
+        checkpointer.requestCheckpoint();
+    }
+
+    @Override
     public void close() {
         state.close();
     }
@@ -334,7 +339,7 @@ final class Replica implements RaftHost, AutoCloseable {
         fetchRunning = true;
         reads.close(new VelocityException(
                 ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer"));
-        storage.fetchCheckpoint(sourceNodeId, raft.getAppliedIndex() + 1, this::completeFetch);
+        storage.fetchCheckpoint(sourceNodeId, raft.getMinimumFetchIndex(), this::completeFetch);
     }
 
     private void completeFetch(@Nullable RestoredCheckpoint checkpoint) {

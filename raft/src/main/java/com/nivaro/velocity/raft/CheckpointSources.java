@@ -6,12 +6,11 @@ import java.util.stream.Stream;
 
 /**
  * Selects where a checkpoint is copied from. A learner prefers the replica of its own zone, then a follower, so that a
- * move loads neither the links between zones nor the owner. It keeps its source while copies succeed, because a second
- * copy from the same replica transfers only the new files.
+ * move loads neither the links between zones nor the owner.
  */
 final class CheckpointSources {
-    /** A single failure can be an interrupted copy, which resumes. */
-    private static final int FAILURES_PER_SOURCE = 2;
+    /** An interrupted copy resumes, and a source needs a moment for its checkpoint, so each is tried for a while. */
+    private static final int FAILURES_PER_SOURCE = 10;
 
     private final ReplicaContext context;
     private int failureCount;
@@ -20,10 +19,11 @@ final class CheckpointSources {
         this.context = context;
     }
 
-    /** Starts a fetch, unless one is running, because {@code peerId} no longer has the entries that are needed. */
-    void startFetch(int peerId) {
+    /** Starts a fetch, unless one is running, because {@code peerId} lacks the entries up to {@code missingIndex}. */
+    void startFetch(int peerId, long missingIndex) {
         if (context.checkpoints.canStartFetch(context.activeNanos)) {
-            context.checkpoints.startFetch(context.getOwnMask() == 0 ? selectLearnerSource(peerId) : peerId);
+            context.checkpoints.startFetch(
+                    context.getOwnMask() == 0 ? selectLearnerSource(peerId) : peerId, missingIndex);
         }
     }
 

@@ -9,11 +9,14 @@ final class CheckpointTracker {
     private long peerNeededIndex = 1;
     private long releasedCheckpointIndex;
     private long releasedNeededIndex = 1;
+    private long deletableIndex;
+    private long minimumFetchIndex;
     private boolean isFetching;
     private long nextFetchNanos;
 
     CheckpointTracker(long checkpointIndex, LogStorage storage, RaftHost host, RaftOptions options) {
         this.checkpointIndex = checkpointIndex;
+        deletableIndex = checkpointIndex;
         this.storage = storage;
         this.host = host;
         this.options = options;
@@ -37,8 +40,18 @@ final class CheckpointTracker {
         if (checkpointIndex != releasedCheckpointIndex || neededIndex != releasedNeededIndex) {
             releasedCheckpointIndex = checkpointIndex;
             releasedNeededIndex = neededIndex;
+            deletableIndex = Math.max(deletableIndex, neededIndex - 1);
             storage.releaseEntries(checkpointIndex, neededIndex);
         }
+    }
+
+    /** Returns the highest index that storage was ever free to delete. The local checkpoint covers it. */
+    long getDeletableIndex() {
+        return deletableIndex;
+    }
+
+    long getMinimumFetchIndex() {
+        return minimumFetchIndex;
     }
 
     boolean isFetching() {
@@ -49,7 +62,8 @@ final class CheckpointTracker {
         return !isFetching && activeNanos >= nextFetchNanos;
     }
 
-    void startFetch(int sourceNodeId) {
+    void startFetch(int sourceNodeId, long minimumIndex) {
+        minimumFetchIndex = minimumIndex;
         isFetching = true;
         host.fetchCheckpoint(sourceNodeId);
     }

@@ -19,6 +19,11 @@ final class EntryLoader {
         return index <= Math.max(missingIndex, context.log.getBaseIndex());
     }
 
+    /** Returns the index that a peer's checkpoint must cover, given that {@code index} is missing. */
+    long getLastMissingIndex(long index) {
+        return Math.max(index, context.checkpoints.getDeletableIndex());
+    }
+
     /**
      * Returns a batch from {@code firstIndex}, which exists and is not missing, or null while it is being read.
      *

@@ -167,7 +167,7 @@ final class FollowerProgress {
                         session,
                         log.getCommitIndex(),
                         context.checkpoints.getPeerNeededIndex(),
-                        needsCheckpoint ? nextIndex : 0,
+                        needsCheckpoint ? loader.getLastMissingIndex(nextIndex) : 0,
                         context.rounds.getStartedRound(),
                         rounds.getIncarnation(),
                         rounds.takeProvenRound(),
@@ -189,7 +189,7 @@ final class FollowerProgress {
     private boolean canSendEntries() {
         return nextIndex <= getMaxIndex()
                 && !isPaused
-                && inFlightBytes < context.options.sizeLimits().inFlightBytes()
+                && inFlightBytes < context.options.sizeLimits().getInFlightBytes(mask == 0)
                 && !loader.isMissing(nextIndex)
                 && context.host.isWritable(nodeId);
     }

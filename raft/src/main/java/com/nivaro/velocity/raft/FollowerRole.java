@@ -99,7 +99,7 @@ final class FollowerRole {
         rejectionHint = log.findHint(append.batch().previous());
         isAnswerDue = true;
         if (append.missingIndex() > log.getCommitIndex()) {
-            context.checkpointSources.startFetch(ownerNodeId);
+            context.checkpointSources.startFetch(ownerNodeId, append.missingIndex());
         }
     }
 }

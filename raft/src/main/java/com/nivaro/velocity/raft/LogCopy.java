@@ -49,7 +49,7 @@ final class LogCopy {
         }
         if (response.missingIndex() > 0) {
             if (response.missingIndex() > log.getCommitIndex()) {
-                context.checkpointSources.startFetch(sourceId);
+                context.checkpointSources.startFetch(sourceId, response.missingIndex());
             }
             nextHint = null;
             return false;
@@ -89,7 +89,10 @@ final class LogCopy {
         boolean isMissing = loader.isMissing(firstIndex);
         EntryBatch batch = isMissing ? new EntryBatch(last, List.of()) : loader.loadBatch(firstIndex, last.index());
         if (batch != null && context.host.isWritable(peerId)) {
-            context.send(peerId, new CopyResponse(context.getEpoch(), last, isMissing ? firstIndex : 0, batch));
+            context.send(
+                    peerId,
+                    new CopyResponse(
+                            context.getEpoch(), last, isMissing ? loader.getLastMissingIndex(firstIndex) : 0, batch));
         }
         return batch != null;
     }

@@ -46,7 +46,7 @@ sealed interface Message {
      *
      * @param session rises whenever the owner restarts the stream of entries, so that it can ignore older rejections
      * @param peerNeededIndex the lowest index that some replica still needs
-     * @param missingIndex if not 0, the follower needs this entry, and the owner no longer has it
+     * @param missingIndex if not 0, the follower needs a checkpoint that covers this entry
      * @param ownerRound the owner's latest freshness round
      * @param followerRound the latest round of {@code followerIncarnation}, proven at {@code commitIndex}; or 0
      */

@@ -37,8 +37,11 @@ public interface RaftHost {
     void onOwnerChanged(int ownerNodeId, long epoch);
 
     /**
-     * Starts to copy a checkpoint at or after the applied index. The host answers with exactly one {@link
+     * Starts to copy a checkpoint at or after {@link RaftReplica#getMinimumFetchIndex}. The host answers with exactly one {@link
      * RaftReplica#installCheckpoint} or {@link RaftReplica#onCheckpointFetchFailed}; nothing is applied in between.
      */
     void fetchCheckpoint(int sourceNodeId);
+
+    /** Reports that a learner may soon copy a checkpoint from this replica, and needs one as recent as the owner's. */
+    default void onTargetChanged() {}
 }

@@ -36,7 +36,18 @@ public record RaftOptions(
      * @param tailBytes applied entries kept in memory for lagging followers
      * @param backlogBytes unapplied entries at which a follower asks the owner to pause
      */
-    public record SizeLimits(int batchBytes, int inFlightBytes, int applyBytes, int tailBytes, int backlogBytes) {}
+    public record SizeLimits(int batchBytes, int inFlightBytes, int applyBytes, int tailBytes, int backlogBytes) {
+        /** A learner catches up in smaller steps, so that the other partitions of its shard and disk wait less. */
+        private static final int LEARNER_DIVISOR = 4;
+
+        int getInFlightBytes(boolean isLearner) {
+            return isLearner ? Math.ceilDiv(inFlightBytes, LEARNER_DIVISOR) : inFlightBytes;
+        }
+
+        int getApplyBytes(boolean isLearner) {
+            return isLearner ? Math.ceilDiv(applyBytes, LEARNER_DIVISOR) : applyBytes;
+        }
+    }
 
     public RaftOptions withSizeLimits(SizeLimits limits) {
         return new RaftOptions(

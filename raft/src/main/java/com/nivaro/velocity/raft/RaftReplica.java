@@ -265,6 +265,11 @@ public final class RaftReplica {
         context.checkpoints.onCheckpointDurable(index);
     }
 
+    /** Returns the lowest index of a checkpoint from which the requested fetch can continue with the log. */
+    public long getMinimumFetchIndex() {
+        return Math.max(log.getAppliedIndex() + 1, context.checkpoints.getMinimumFetchIndex());
+    }
+
     /** Completes {@link RaftHost#fetchCheckpoint}: the checkpoint is durable, and the state is now at {@code point}. */
     public void installCheckpoint(LogPoint point, long nowNanos) {
         beginInput(nowNanos);
@@ -291,6 +296,9 @@ public final class RaftReplica {
      */
     public void setMembership(Membership membership) {
         if (!membership.isOlderThan(context.getMembership())) {
+            if (membership.targetVersion() > context.getMembership().targetVersion()) {
+                context.host.onTargetChanged();
+            }
             context.setMembership(membership);
             if (owner != null) {
                 owner.updateFollowers();
@@ -413,7 +421,7 @@ public final class RaftReplica {
     }
 
     private void applyCommittedEntries() {
-        long remainingBytes = context.options.sizeLimits().applyBytes();
+        long remainingBytes = context.options.sizeLimits().getApplyBytes(context.getOwnMask() == 0);
         while (log.getAppliedIndex() < log.getCommitIndex() && !context.checkpoints.isFetching()) {
             if (remainingBytes <= 0) {
                 context.requestPoll();
