@@ -274,6 +274,11 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     @Override
+    public boolean isShortOfResources() {
+        return context.host().getResourceShortage() != null;
+    }
+
+    @Override
     public long getReturnOffsetNanos() {
         return ReturnSchedule.computeOffsetNanos(context.getLayout(), partition);
     }

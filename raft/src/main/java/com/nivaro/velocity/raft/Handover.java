@@ -96,7 +96,7 @@ final class Handover {
                 best = follower;
             }
         }
-        if (best == null || best.getPenalty() >= context.penalty.getCurrentValue()) {
+        if (best == null || !context.penalty.isOutrankedBy(best, followers)) {
             lastBestNanos = context.activeNanos;
         }
         // When a third node fails, the owner can notice it before the follower has reported the same.

@@ -25,6 +25,18 @@ final class OwnershipPenalty {
         return currentValue;
     }
 
+    /**
+     * Returns whether {@code candidate} should take over. A shortage counts only while no follower has one too: writes
+     * would go on to exhaust a majority of the replicas.
+     */
+    boolean isOutrankedBy(FollowerProgress candidate, FollowerProgress[] followers) {
+        int ownValue = currentValue;
+        for (FollowerProgress follower : followers) {
+            ownValue &= ~(follower.getPenalty() & SHORTAGE);
+        }
+        return candidate.getPenalty() < ownValue;
+    }
+
     /** Returns what a follower tells the owner: the highest recent value. */
     int getReportedValue() {
         return reportedValue;

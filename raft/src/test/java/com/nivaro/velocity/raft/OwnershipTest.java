@@ -129,14 +129,16 @@ class OwnershipTest {
     }
 
     @Test
-    void handsOverDuringAShortageOnlyToANodeWithoutOne() {
+    void handsOverDuringAShortageOnlyIfNoOtherNodeHasOne() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.isShortOfResources = true);
         group.runForMillis(5_000);
-        assertThat(group.highestOwnedEpoch).isEqualTo(1);
         group.getNode(3).isShortOfResources = false;
+        group.runForMillis(5_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(1);
+        group.getNode(2).isShortOfResources = false;
         group.runForMillis(10_000);
-        assertThat(group.waitForOwner().id).isEqualTo(3);
+        assertThat(group.waitForOwner().id).isNotEqualTo(1);
         assertThat(group.highestOwnedEpoch).isEqualTo(2);
     }
 

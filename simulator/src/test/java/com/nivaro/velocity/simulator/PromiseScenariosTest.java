@@ -143,15 +143,27 @@ class PromiseScenariosTest {
     void authorizesWhileTheMerchantPartitionRefusesDeltas() {
         try (Scenario scenario = new Scenario()) {
             ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
-            scenario.cluster.findOwner(1).setFullDisk(true);
+            // With a second full disk, the owner, node 2, does not hand over.
+            scenario.cluster.getNodes().subList(1, 3).forEach(node -> node.setFullDisk(true));
             for (long count = 1; count <= 20; count++) {
                 assertThat(((Appended) scenario.sendOnce(scenario.createCharge(5), 1)).values())
                         .endsWith(count, 5 * count);
             }
             assertThat(scenario.sendOnce(read, 3)).isInstanceOf(Refusal.class);
 
-            scenario.cluster.findOwner(1).setFullDisk(false);
+            scenario.cluster.getNodes().subList(1, 3).forEach(node -> node.setFullDisk(false));
             assertThat(scenario.read(read, 3).values()).endsWith(20L, 100L);
+        }
+    }
+
+    @Test
+    void acceptsWritesAtAnotherNodeWhileTheOwnersDiskIsFull() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.cluster.findOwner(0).setFullDisk(true);
+            scenario.runForMillis(500);
+            assertThat(scenario.getOwnerId(0)).isNotEqualTo(1);
+            assertThat(scenario.sendOnce(scenario.createCharge(5), scenario.getOwnerId(0)))
+                    .isInstanceOf(Appended.class);
         }
     }
 
