@@ -1,4 +1,4 @@
-# The rules that a fraud team typically starts with. docs/aggregates.md explains every option.
+# The rules that a fraud team typically starts with. docs/aggregates.md and docs/decisions.md explain every option.
 streams:
   transactions:
     fields:
@@ -11,6 +11,8 @@ streams:
       refunded: {type: int, default: 0}
       declined: {type: bool, default: false}
     primary_key: card
+    state:
+      daily_limit: {type: int, min: 0, default: 100000}
     composite_keys:
       card_merchant: [card, merchant]
     aggregates:
@@ -19,6 +21,7 @@ streams:
         spend_5m: {function: sum, field: amount, window: 5m}
         countries_1h: {function: count_distinct, field: country, window: 1h}
         approved_spend_24h: {function: sum, field: amount, window: 24h, resolution: 1h, where: "!event.declined"}
+        approved_spend_today: {function: sum, field: amount, window: day, time_zone: UTC, where: "!event.declined"}
         declines_10m: {function: count, window: 10m, where: event.declined}
         # Append with exclude_current, and compare this with the new charge's country.
         last_country: {function: last, field: country, window: 90d}
@@ -32,7 +35,19 @@ streams:
         refunded_30d: {function: sum, field: refunded, window: 30d, resolution: 1d}
       device:
         cards_24h: {function: count_distinct, field: card, window: 24h, resolution: 1h, cap: 100}
+    # required_decision: authorize                     # refuses every append that would bypass the limit
     decisions:
+      authorize:
+        target: append
+        require:
+          # A charge that is dated before today would not count against today's limit.
+          - {condition: "event.time / 86400000 >= now / 86400000", reason: dated_before_today}
+          - {condition: "aggregates.approved_spend_today + event.amount <= state.daily_limit", reason: daily_limit_exceeded}
+        on_decline: {declined: "true"}                 # the charge is kept, and counts in declines_10m
+      set_daily_limit:
+        target: key
+        parameters: {limit: {type: int, min: 0}}
+        update: {daily_limit: "params.limit"}
       refund:
         target: event
         parameters: {amount: {type: int, min: 1}}

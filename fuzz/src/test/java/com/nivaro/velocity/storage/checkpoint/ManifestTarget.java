@@ -30,7 +30,8 @@ public final class ManifestTarget implements FuzzTarget {
                         2,
                         List.of(new Manifest.WindowSegment(3, 1000)),
                         List.of(new FilterStage(8, 10, 1, 5, List.of(2L))),
-                        new StoredCheckpoint(new LogPoint(7, 1, new byte[3]), new byte[5]))
+                        new StoredCheckpoint(new LogPoint(7, 1, new byte[3]), new byte[5]),
+                        2000)
                 .writeTo(directory, pacer);
         ByteWriter content = new ByteWriter();
         ChunkFile.readChunks(file, content::writeBytes);

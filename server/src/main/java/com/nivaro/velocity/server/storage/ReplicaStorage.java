@@ -3,8 +3,10 @@ package com.nivaro.velocity.server.storage;
 import com.nivaro.velocity.engine.PartitionStorage;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
 import com.nivaro.velocity.storage.checkpoint.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,12 +21,16 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaStorage implements PartitionStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
     private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final Duration PURGE_RETRY_DELAY = Duration.ofMinutes(10);
 
     private final StoredPartition stored;
     private final LogStorage log;
     private final StorageThreads threads;
     private final CheckpointTransfers transfers;
     private final Executor shardExecutor;
+
+    /** The log time before which no purge starts; the maximum while one is queued or running. */
+    private volatile long nextPurgeTime;
 
     public ReplicaStorage(
             StoredPartition stored,
@@ -71,6 +77,7 @@ public final class ReplicaStorage implements PartitionStorage {
                 }
                 Thread.sleep(DISK_FULL_RETRY_DELAY);
             }
+            startPurgeIfDue(cut.recordExpiry());
             shardExecutor.execute(callback);
         });
     }
@@ -81,6 +88,26 @@ public final class ReplicaStorage implements PartitionStorage {
             RestoredCheckpoint restored =
                     transfers.fetchCheckpoint(stored, sourceNodeId, minimumIndex) ? stored.restoreCheckpoint() : null;
             shardExecutor.execute(() -> callback.accept(restored));
+        });
+    }
+
+    /** A failed purge changes nothing, so only damage to the store stops the node. */
+    private void startPurgeIfDue(RecordExpiry expiry) {
+        if (expiry.logTime() < nextPurgeTime || !stored.store().isPurgeDue(expiry)) {
+            return;
+        }
+        nextPurgeTime = Long.MAX_VALUE;
+        threads.submitTask(threads.purgePool, () -> {
+            try {
+                stored.store().purgeRecords(expiry);
+                nextPurgeTime = 0;
+            } catch (DamagedStoreException damage) {
+                throw damage;
+            } catch (IOException failure) {
+                LOGGER.warn(
+                        "cannot purge the expired events of partition {}: {}", stored.partition(), failure.toString());
+                nextPurgeTime = expiry.logTime() + PURGE_RETRY_DELAY.toMillis();
+            }
         });
     }
 

@@ -27,6 +27,10 @@ public final class StorageThreads implements AutoCloseable {
     final ExecutorService checkpointPool;
     final ExecutorService fetchPool;
     final ExecutorService sendPool;
+
+    /** One thread, since each purge needs free space for a copy of its partition. */
+    final ExecutorService purgePool;
+
     private volatile boolean closing;
 
     /** The engine bounds the tasks of each partition, and the queues are sized accordingly. */
@@ -42,6 +46,7 @@ public final class StorageThreads implements AutoCloseable {
                 NodeThreads.createLowPriorityFactory("fetch"), FETCH_THREAD_COUNT, queueCapacity);
         sendPool =
                 NodeThreads.createPool(NodeThreads.createLowPriorityFactory("send"), SEND_THREAD_COUNT, queueCapacity);
+        purgePool = NodeThreads.createPool(NodeThreads.createLowPriorityFactory("purge"), 1, queueCapacity);
     }
 
     void submitTask(ExecutorService pool, StorageTask task) {
@@ -63,5 +68,8 @@ public final class StorageThreads implements AutoCloseable {
         List<ExecutorService> pools = List.of(lookupPool, checkpointPool, fetchPool, sendPool);
         pools.forEach(ExecutorService::shutdownNow);
         pools.forEach(ExecutorService::close);
+        // Last, because a checkpoint submits to it.
+        purgePool.shutdownNow();
+        purgePool.close();
     }
 }

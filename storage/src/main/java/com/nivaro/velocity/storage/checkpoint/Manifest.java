@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param storeNumber names the directory that holds all other files
  * @param sequence the number of checkpoints so far; each one names its files after it
  * @param recordSequence the sequence of the last checkpoint that had records, or 0
+ * @param purgeTime the log time at which a {@link StorePurge} is due; the file omits {@link RecordExpiry#NEVER}
  */
 record Manifest(
         int partition,
@@ -24,7 +26,8 @@ record Manifest(
         long recordSequence,
         List<WindowSegment> windowSegments,
         List<FilterStage> filterStages,
-        @Nullable StoredCheckpoint checkpoint) {
+        @Nullable StoredCheckpoint checkpoint,
+        long purgeTime) {
     static final String FILE_NAME = "manifest";
 
     /** Covers every file that the manifest refers to. */
@@ -37,11 +40,12 @@ record Manifest(
     }
 
     static Manifest createEmpty(int partition) {
-        return new Manifest(partition, 1, 0, 0, List.of(), List.of(), null);
+        return new Manifest(partition, 1, 0, 0, List.of(), List.of(), null, RecordExpiry.NEVER);
     }
 
     Manifest withStoreNumber(long number) {
-        return new Manifest(partition, number, sequence, recordSequence, windowSegments, filterStages, checkpoint);
+        return new Manifest(
+                partition, number, sequence, recordSequence, windowSegments, filterStages, checkpoint, purgeTime);
     }
 
     String getStoreName() {
@@ -77,6 +81,9 @@ record Manifest(
             out.writeVarLong(point.index()).writeVarLong(point.epoch()).writeSizedBytes(point.configuration());
             out.writeSizedBytes(checkpoint.metadata());
         }
+        if (purgeTime != RecordExpiry.NEVER) {
+            out.writeLong(purgeTime);
+        }
         Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
         ChunkFile.writeChunks(temporaryPath, List.of(out.toByteArray()), pacer);
         Directories.renameDurably(temporaryPath, directory.resolve(FILE_NAME));
@@ -105,7 +112,8 @@ record Manifest(
                     in.readVarLong(),
                     in.readList(_ -> new WindowSegment(in.readVarLong(), in.readLong())),
                     in.readList(FilterStage::readFrom),
-                    in.readBoolean() ? readCheckpoint(in) : null);
+                    in.readBoolean() ? readCheckpoint(in) : null,
+                    in.hasRemaining() ? in.readLong() : RecordExpiry.NEVER);
             in.requireEnd();
             return manifest;
         } catch (MalformedDataException cause) {

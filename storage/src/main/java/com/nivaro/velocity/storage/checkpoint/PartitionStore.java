@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.raft.LogPoint;
 import java.io.IOException;
@@ -46,6 +47,9 @@ public final class PartitionStore implements AutoCloseable {
     private volatile Manifest manifest;
     /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
     private boolean isManifestDurable = true;
+
+    /** The running purge of {@link #store}. Guarded by {@link #updateLock}. */
+    private @Nullable StorePurge purge;
 
     private interface StoreAction<T extends @Nullable Object> {
         T applyTo(StoreDirectory store) throws IOException;
@@ -151,12 +155,47 @@ public final class PartitionStore implements AutoCloseable {
                     }
                     throw failure;
                 }
+                if (purge != null && manifest.recordSequence() == manifest.sequence()) {
+                    purge.addCheckpoint(current.getRecordFile(manifest.sequence()));
+                }
                 completeCheckpoint(current);
             }
             return true;
         });
         sender.deleteExpiredSnapshot();
         receiver.deleteExpiredFiles();
+    }
+
+    /** Returns whether {@link #purgeRecords} is due. Does not block. */
+    public boolean isPurgeDue(RecordExpiry expiry) {
+        return expiry.logTime() >= manifest.purgeTime();
+    }
+
+    /**
+     * Replaces this store, atomically and durably, with a copy that lacks the expired records. Lookups continue
+     * throughout, and checkpoints wait only for the last step. After an exception the store has the same content.
+     *
+     * @param expiry that of a checkpoint which this store has written
+     */
+    public void purgeRecords(RecordExpiry expiry) throws IOException {
+        Path directory = Files.createTempDirectory(paths.root(), "purge-");
+        try (StorePurge started = callWithLock(updateLock, current -> {
+            completeCheckpoint(current);
+            purge = new StorePurge(current, directory, rocksOptions, expiry, transferPacer);
+            return purge;
+        })) {
+            started.copyDatabase();
+            started.copyCheckpoints();
+            started.copyCheckpoints();
+            installPurge(started);
+        } catch (DamagedStoreException damage) {
+            // Throws if the damage is in the files that this store shares with the purge.
+            verifyChecksums();
+            throw new IOException("the copy in %s is damaged".formatted(directory), damage);
+        } finally {
+            endPurge();
+            Directories.deleteRecursively(directory);
+        }
     }
 
     /** Serves one {@link #receiveCheckpoint} call of another replica. The caller sets timeouts and closes the streams. */
@@ -252,18 +291,45 @@ public final class PartitionStore implements AutoCloseable {
             }
             Directories.deleteRecursively(paths.getStore(next));
             Directories.renameDurably(paths.getIncoming(), paths.getStore(next));
-            replaceStore(openAndCommit(next));
+            replaceStore(openAndCommit(next, true));
             deleteReplacedFiles(previous);
         } finally {
             updateLock.unlock();
         }
     }
 
-    private StoreDirectory openAndCommit(Manifest next) throws IOException {
+    private void endPurge() {
+        updateLock.lock();
+        try {
+            purge = null;
+        } finally {
+            updateLock.unlock();
+        }
+    }
+
+    /** Does nothing if the store was closed or replaced since the purge began. */
+    private void installPurge(StorePurge started) throws IOException {
+        updateLock.lock();
+        try {
+            if (started.equals(purge)) {
+                completeCheckpoint(getOpenStore());
+                Manifest previous = manifest;
+                // Verifying the copy would hold up checkpoints for as long as it takes to read it.
+                replaceStore(openAndCommit(started.completeStore(previous, paths), false));
+                Directories.deleteRecursively(paths.getStore(previous));
+            }
+        } finally {
+            updateLock.unlock();
+        }
+    }
+
+    private StoreDirectory openAndCommit(Manifest next, boolean verifiesRecords) throws IOException {
         StoreDirectory opened = null;
         try {
             opened = StoreDirectory.openDirectory(paths.getStore(next), next, rocksOptions, writePacer);
-            opened.getDatabase().verifyChecksums();
+            if (verifiesRecords) {
+                opened.getDatabase().verifyChecksums();
+            }
             commitManifest(next);
             return opened;
         } catch (IOException failure) {
@@ -307,6 +373,7 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     private void replaceStore(@Nullable StoreDirectory next) {
+        purge = null;
         StoreDirectory previous = store;
         storeLock.writeLock().lock();
         try {

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.record.RecordCursor;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.protocol.LittleEndian;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -9,12 +8,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.Status;
 
 /** One RocksDB database that is filled only by ingesting sorted files. Thread-safe, except for {@link #close}. */
@@ -22,7 +19,7 @@ final class RecordDatabase implements AutoCloseable {
     static final String DIRECTORY_NAME = "records";
 
     /** Every file stores its checkpoint's sequence under this key, which reveals a lost ingestion. */
-    private static final byte[] SEQUENCE_KEY = {};
+    static final byte[] SEQUENCE_KEY = {};
 
     private final RocksDB database;
     private final Options options;
@@ -49,39 +46,8 @@ final class RecordDatabase implements AutoCloseable {
         }
     }
 
-    /** Writes and syncs a file for {@link #ingestFile}, and returns the {@link KeyFilter} hashes of its keys. */
-    long[] writeFile(Path path, long sequence, RecordCursor cursor, Pacer pacer) throws IOException {
-        long[] hashes = new long[cursor.getRecordCount()];
-        Files.deleteIfExists(path);
-        try (var environmentOptions = new EnvOptions();
-                var writer = new SstFileWriter(
-                        environmentOptions
-                                .setBytesPerSync(RocksResources.BYTES_PER_SYNC)
-                                .setAllowFallocate(false),
-                        options)) {
-            writer.open(path.toString());
-            writer.put(SEQUENCE_KEY, new ByteWriter().writeLong(sequence).toByteArray());
-            long unpacedBytes = 0;
-            for (int i = 0; cursor.moveToNext(); i++) {
-                byte[] key = cursor.getKey();
-                byte[] value = cursor.getValue();
-                if (key.length == 0) {
-                    throw new IllegalStateException("the empty record key is reserved; sequence=" + sequence);
-                }
-                writer.put(key, value);
-                hashes[i] = KeyFilter.hashKey(key);
-                unpacedBytes += key.length + value.length + Long.BYTES;
-                // The file writer bypasses RocksDB's rate limiter.
-                if (unpacedBytes >= Pacer.STEP_BYTES) {
-                    pacer.acquireBytes(unpacedBytes);
-                    unpacedBytes = 0;
-                }
-            }
-            writer.finish();
-            return hashes;
-        } catch (RocksDBException cause) {
-            throw translateFailure(cause);
-        }
+    RecordFileWriter createFileWriter(RecordExpiry expiry, Pacer pacer) {
+        return new RecordFileWriter(options, expiry, pacer);
     }
 
     /** Moves the file into the database, atomically and durably. */

@@ -92,9 +92,17 @@ final class StoreDirectory implements AutoCloseable {
         long sequence = previous.sequence() + 1;
         long recordSequence = previous.recordSequence();
         List<FilterStage> filterStages = previous.filterStages();
+        long purgeTime = previous.purgeTime();
         RecordCursor cursor = cut.records().sortRecords();
         if (cursor.getRecordCount() > 0) {
-            long[] hashes = database.writeFile(getRecordFile(sequence), sequence, cursor, pacer);
+            long[] hashes = new long[cursor.getRecordCount()];
+            try (RecordFileWriter writer = database.createFileWriter(cut.recordExpiry(), pacer)) {
+                writer.openFile(getRecordFile(sequence), sequence);
+                for (int i = 0; cursor.moveToNext(); i++) {
+                    hashes[i] = writer.addRecord(cursor.getKey(), cursor.getValue());
+                }
+                purgeTime = Math.min(purgeTime, writer.finishFile());
+            }
             filterStages = keyFilter.addHashes(filterStages, hashes, sequence);
             recordSequence = sequence;
         }
@@ -112,7 +120,8 @@ final class StoreDirectory implements AutoCloseable {
                 recordSequence,
                 segments,
                 filterStages,
-                new StoredCheckpoint(point, cut.encodeMetadata()));
+                new StoredCheckpoint(point, cut.encodeMetadata()),
+                purgeTime);
     }
 
     /** Ingests the records of a committed manifest and deletes the files that it does not refer to. Idempotent. */
@@ -156,7 +165,7 @@ final class StoreDirectory implements AutoCloseable {
         keyFilter.close();
     }
 
-    private Path getRecordFile(long sequence) {
+    Path getRecordFile(long sequence) {
         return path.resolve("records-%d.sst".formatted(sequence));
     }
 }

@@ -85,13 +85,19 @@ final class StoreFixture implements AutoCloseable {
                 records.put(key, 0, key.length, value, 0, value.length);
             }
             records.put(SHARED_KEY, 0, 1, value, 0, value.length);
-            var cut = new CheckpointCut(records, List.of(value), index + WINDOW_COUNT, index, () -> value);
+            var cut = new CheckpointCut(
+                    records, List.of(value), index + WINDOW_COUNT, index, () -> value, new IndexExpiry(index, null));
             store.writeCheckpoint(new LogPoint(index, index + 7, value), cut);
         }
     }
 
     /** Checks that the store holds everything through checkpoint {@code lastIndex} and nothing of the next. */
     void assertStateAt(long lastIndex) throws IOException {
+        assertStateAt(1, lastIndex);
+    }
+
+    /** Also checks that the records of the checkpoints before {@code firstIndex} are absent. */
+    void assertStateAt(long firstIndex, long lastIndex) throws IOException {
         StoredCheckpoint checkpoint = store.getCheckpoint();
         assertThat(checkpoint.point().index()).isEqualTo(lastIndex);
         assertThat(checkpoint.point().epoch()).isEqualTo(lastIndex + 7);
@@ -104,7 +110,7 @@ final class StoreFixture implements AutoCloseable {
                 keys.add(createKey(index, i));
             }
             for (byte[] value : store.readRecords(keys)) {
-                assertArrayEquals(index <= lastIndex ? encodeIndex(index) : null, value);
+                assertArrayEquals(index >= firstIndex && index <= lastIndex ? encodeIndex(index) : null, value);
             }
         }
         List<byte[]> chunks = new ArrayList<>();
