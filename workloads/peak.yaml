@@ -22,6 +22,8 @@ hot_merchant_share: 0.05
 time_ordered_ids: false        # UUID version 7 instead of version 4
 amount_median: 2500            # log-normal, in minor units
 amount_sigma: 1.2
+extra_fields: ""               # further string fields and the number of values of each: "country=50 device=30000000"
+unusual_value_share: 0.02      # of such values; the others are the card's usual one
 max_event_age: 300ms           # event times are uniformly up to this old,
 late_event_share: 0.005        # and this share of them
 max_late_event_age: 5s         # up to this old

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import org.junit.jupiter.api.Tag;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.Aggregates;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** {@code examples/fraud-rules.yaml} on three real nodes, through HTTP and the client. Each test has its own keys. */
+@Tag("extended")
 class FraudRulesTest {
     private static final String STREAM = "transactions";
     private static final String BASE = "/v1/streams/transactions";

@@ -22,7 +22,11 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public static final long LONG_WINDOW_MILLIS = 3_600_000;
 
-    static final Schema SCHEMA = Schema.parse("""
+    public static final long RESOLUTION_MILLIS = 250;
+    public static final int DISTINCT_CAP = 2;
+
+    static final Schema SCHEMA = Schema.parse(
+            """
             streams:
               transactions:
                 fields:
@@ -38,11 +42,25 @@ public final class SimulatedCluster implements AutoCloseable {
                     short_spend: {function: sum, field: amount, window: %1$dms}
                     long_count: {function: count, window: %2$dms}
                     long_spend: {function: sum, field: amount, window: %2$dms}
+                    refunded_total: {function: sum, field: refunded, window: lifetime}
+                    unrefunded_count: {function: count, window: %1$dms, where: event.refunded == 0}
+                    mean_refund: {function: avg, field: refunded, window: %1$dms, resolution: %3$dms}
+                    smallest: {function: min, field: amount, window: %1$dms}
+                    largest: {function: max, field: amount, window: %1$dms, resolution: %3$dms}
+                    merchants: {function: count_distinct, field: merchant, window: %1$dms, cap: %4$d}
+                    first_merchant: {function: first, field: merchant, window: %1$dms, resolution: %3$dms}
+                    last_merchant: {function: last, field: merchant, window: lifetime}
                   merchant:
                     short_count: {function: count, window: %1$dms}
                     short_spend: {function: sum, field: amount, window: %1$dms}
                     long_count: {function: count, window: %2$dms}
                     long_spend: {function: sum, field: amount, window: %2$dms}
+                    refunded_total: {function: sum, field: refunded, window: lifetime}
+                    unrefunded_count: {function: count, window: %1$dms, where: event.refunded == 0}
+                    mean_refund: {function: avg, field: refunded, window: %1$dms, resolution: %3$dms}
+                    smallest: {function: min, field: amount, window: %1$dms}
+                    largest: {function: max, field: amount, window: %1$dms, resolution: %3$dms}
+                    cards: {function: count_distinct, field: card, window: %1$dms, cap: %4$d}
                 decisions:
                   refund:
                     target: event
@@ -50,7 +68,7 @@ public final class SimulatedCluster implements AutoCloseable {
                     require:
                       - {condition: "params.amount <= event.amount - event.refunded", reason: exceeds_refundable_amount}
                     update: {refunded: "event.refunded + params.amount"}
-            """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS), "simulator");
+            """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP), "simulator");
 
     private final Scheduler scheduler;
     private final ClusterSettings settings;

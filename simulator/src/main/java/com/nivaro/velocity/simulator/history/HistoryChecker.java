@@ -18,6 +18,7 @@ import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Read;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
+import com.nivaro.velocity.simulator.history.Response.AggregateList;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
 import com.nivaro.velocity.simulator.history.Response.Answer;
 import com.nivaro.velocity.simulator.history.Response.Appended;
@@ -75,7 +76,7 @@ public final class HistoryChecker {
             case Refusal refusal -> checkRefusal(refusal, exchange);
             case Appended answer -> {
                 checkWriteOrder(answer.position(), exchange);
-                checkCardValues(exchange, answer.position(), answer.asOf(), answer.values());
+                checkCardValues(exchange, answer.position(), answer.asOf(), answer.aggregates());
             }
             case Decided answer when !answer.isReplayed() -> checkWriteOrder(answer.position(), exchange);
             case ReadAnswer answer -> checkRead((Read) exchange.operation(), answer, exchange);
@@ -124,7 +125,7 @@ public final class HistoryChecker {
         P5_TOKEN_IS_REFLECTED.check(
                 position.offset() >= getMinOffset(read, position.partition()), "min_position is not reached", exchange);
         switch (answer) {
-            case Aggregates aggregates -> checkCardValues(exchange, position, header.asOf(), aggregates.values());
+            case Aggregates aggregates -> checkCardValues(exchange, position, header.asOf(), aggregates.aggregates());
             case EventLookup lookup -> {
                 StoredEvent expected = model.findEvent(((ReadEvent) read).id(), position.offset());
                 P4_EXACT_VALUES_AT_POSITION.check(
@@ -133,13 +134,14 @@ public final class HistoryChecker {
         }
     }
 
-    private void checkCardValues(Exchange exchange, Position position, long asOf, List<Long> values) {
+    private void checkCardValues(Exchange exchange, Position position, long asOf, AggregateList values) {
         checkTime(asOf, exchange);
         String card = exchange.operation().getRoutingKey();
         List<Charge> charges = model.listCharges(append -> append.card().equals(card)).stream()
                 .filter(charge -> charge.position().offset() <= position.offset())
                 .toList();
-        List<Long> expected = Model.computeValues(charges, asOf);
+        AggregateList expected =
+                model.computeValues(charges, Map.of(position.partition(), position.offset()), asOf, false);
         P4_EXACT_VALUES_AT_POSITION.check(values.equals(expected), "wrong card values", exchange, expected);
     }
 
@@ -152,14 +154,20 @@ public final class HistoryChecker {
             long offset = charge.position().offset();
             if (offset <= answer.sourceOffsets().getOrDefault(source, 0L)) {
                 reflected.add(charge);
+                long reflectedRefunds =
+                        model.getRefunded(charge, answer.sourceOffsets().getOrDefault(source, 0L));
+                long seenRefunds = model.getRefunded(charge, Math.max(offset, getSeenOffset(source, freshNanos)));
+                freshness.check(reflectedRefunds >= seenRefunds, "a read misses a refund", exchange, charge);
             } else {
                 freshness.check(offset > getSeenOffset(source, freshNanos), "a read misses a charge", exchange, charge);
                 P5_TOKEN_IS_REFLECTED.check(
                         offset > getMinOffset(read, source), "a token's charge is missing", exchange, charge);
             }
         }
-        List<Long> expected = Model.computeValues(reflected, answer.header().asOf());
-        P3_EXACT_MERCHANT_VALUES.check(answer.values().equals(expected), "wrong merchant values", exchange, expected);
+        AggregateList expected = model.computeValues(
+                reflected, answer.sourceOffsets(), answer.header().asOf(), true);
+        P3_EXACT_MERCHANT_VALUES.check(
+                answer.aggregates().equals(expected), "wrong merchant values", exchange, expected);
     }
 
     private void checkTime(long asOf, Exchange exchange) {

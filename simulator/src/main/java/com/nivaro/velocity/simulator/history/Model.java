@@ -14,6 +14,7 @@ import com.nivaro.velocity.simulator.history.Operation.Bind;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response.AggregateList;
 import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Bound;
 import com.nivaro.velocity.simulator.history.Response.Decided;
@@ -30,6 +31,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,8 +90,20 @@ final class Model {
         return new StoredEvent(charge.time(), charge.position(), append.merchant(), append.amount(), refunded);
     }
 
-    /** Returns the count and spend of {@code charges} in the short window and then in the long one. */
-    static List<Long> computeValues(List<Charge> charges, long asOf) {
+    /** Returns the sum of the approved refunds of {@code charge} up to {@code offset} of its partition. */
+    long getRefunded(Charge charge, long offset) {
+        return Objects.requireNonNull(findEvent(charge.append().id(), offset)).refunded();
+    }
+
+    /** Returns the aggregates of {@code charges}, with the refunds up to the given offset of each partition. */
+    AggregateList computeValues(List<Charge> charges, Map<Integer, Long> offsets, long asOf, boolean isMerchant) {
+        ToLongFunction<Charge> refundedAmounts = charge ->
+                getRefunded(charge, offsets.getOrDefault(charge.position().partition(), 0L));
+        return new AggregateList(
+                computeTotals(charges, asOf), FunctionModel.computeValues(charges, refundedAmounts, asOf, isMerchant));
+    }
+
+    private static List<Long> computeTotals(List<Charge> charges, long asOf) {
         List<Long> values = new ArrayList<>();
         for (long window : new long[] {SimulatedCluster.SHORT_WINDOW_MILLIS, SimulatedCluster.LONG_WINDOW_MILLIS}) {
             long count = 0;

@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A decoded response. */
@@ -26,6 +27,19 @@ public sealed interface Response {
     /** What every read answer starts with. */
     record ReadHeader(Position position, long asOf, boolean isStale, long stalenessMillis) {}
 
+    /** The aggregates of a key: four plain counts and sums, then those of {@link FunctionModel}. */
+    record AggregateList(List<Long> totals, List<Optional<?>> functionValues) {}
+
+    /** A response with aggregates. */
+    interface HasAggregates {
+        AggregateList aggregates();
+
+        /** Returns the count and spend in the short window and then in the long one. */
+        default List<Long> values() {
+            return aggregates().totals();
+        }
+    }
+
     /** An error. */
     record Refusal(ErrorCode code, String message, int ownerNodeId) implements Response {}
 
@@ -33,8 +47,8 @@ public sealed interface Response {
     record Done() implements Response {}
 
     /** Answers an append; {@code original} is where the event took effect. */
-    record Appended(Position position, long asOf, boolean isDuplicate, Position original, List<Long> values)
-            implements Answer {}
+    record Appended(Position position, long asOf, boolean isDuplicate, Position original, AggregateList aggregates)
+            implements Answer, HasAggregates {}
 
     /** Answers a bind. */
     record Bound(Position position) implements Answer {}
@@ -51,7 +65,8 @@ public sealed interface Response {
     }
 
     /** Answers a read of aggregates; {@code sourceOffsets} is by partition, for a merchant. */
-    record Aggregates(ReadHeader header, List<Long> values, Map<Integer, Long> sourceOffsets) implements ReadAnswer {}
+    record Aggregates(ReadHeader header, AggregateList aggregates, Map<Integer, Long> sourceOffsets)
+            implements ReadAnswer, HasAggregates {}
 
     /** A charge as a replica stores it. */
     record StoredEvent(long time, Position position, String merchant, long amount, long refunded) {}

@@ -17,6 +17,7 @@ import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response.AggregateList;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
 import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Bound;
@@ -33,6 +34,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
@@ -45,6 +47,7 @@ public final class WireFormat {
     private static final int MERCHANT_FIELD = findField("merchant");
     private static final int AMOUNT_FIELD = findField("amount");
     private static final int REFUNDED_FIELD = findField("refunded");
+    private static final int TOTAL_COUNT = 4;
     private static final int DECISION_ID_BYTES = 16;
 
     /** Identities start with this and end with a dot, so that they can be found in log entries without decoding. */
@@ -170,8 +173,14 @@ public final class WireFormat {
                 Position.read(reader, partition), reader.readVarLong(), reader.readBoolean(), reader.readVarLong());
     }
 
-    private static List<Long> readValues(ByteReader reader) {
-        return reader.readList(in -> (Long) Objects.requireNonNull(AggregateValues.read(in)));
+    private static AggregateList readValues(ByteReader reader) {
+        List<Optional<?>> values = reader.readList(in -> Optional.ofNullable(AggregateValues.read(in)));
+        return new AggregateList(
+                values.stream()
+                        .limit(TOTAL_COUNT)
+                        .map(value -> (Long) value.orElseThrow())
+                        .toList(),
+                values.subList(TOTAL_COUNT, values.size()));
     }
 
     private static Map<Integer, Long> readSources(ByteReader reader) {

@@ -71,7 +71,8 @@ final class Authorization extends Request<AppendResult> {
                 .with(PaymentsSchema.CARD, keys.getCardNumber(transaction.card()))
                 .with(PaymentsSchema.MERCHANT, keys.getMerchantId(transaction.merchant()))
                 .with(PaymentsSchema.AMOUNT, amount);
-        return client.appendAsync(PaymentsSchema.STREAM, event);
+        return client.appendAsync(
+                PaymentsSchema.STREAM, context.transactions().getExtraFields().addFields(event, transaction));
     }
 
     @Override

@@ -14,6 +14,7 @@ final class TransactionSource {
     private final long baseSeed;
     private final ZipfDistribution cards;
     private final ZipfDistribution otherMerchants;
+    private final ExtraFields extraFields;
     private final int burstCardCount;
     private final double burstShare;
     private final double burstsPerTransaction;
@@ -23,11 +24,16 @@ final class TransactionSource {
         baseSeed = new SplittableRandom(workload.seed()).nextLong();
         cards = new ZipfDistribution(workload.cardCount(), workload.cardSkew());
         otherMerchants = new ZipfDistribution(workload.merchantCount() - 1, workload.merchantSkew());
+        extraFields = new ExtraFields(workload);
         int affordableCardCount = Math.max(1, (int) (workload.rate() * MAX_BURST_SHARE / workload.burstRate()));
         burstCardCount = Math.min(workload.burstCardCount(), affordableCardCount);
         burstShare = Math.min(MAX_BURST_SHARE, burstCardCount * workload.burstRate() / workload.rate());
         burstsPerTransaction =
                 1000 / (workload.rate() * (double) workload.burstDuration().toMillis());
+    }
+
+    ExtraFields getExtraFields() {
+        return extraFields;
     }
 
     Transaction createTransaction(long index) {

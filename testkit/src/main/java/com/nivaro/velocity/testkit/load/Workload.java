@@ -26,6 +26,8 @@ public record Workload(
         boolean timeOrderedIds,
         int amountMedian,
         double amountSigma,
+        String extraFields,
+        double unusualValueShare,
         Duration maxEventAge,
         double lateEventShare,
         Duration maxLateEventAge,
@@ -72,6 +74,8 @@ public record Workload(
         requireRange("hot_merchant_share", hotMerchantShare, 0, 1);
         requireRange("amount_median", amountMedian, 1, MAX_COUNT);
         requireRange("amount_sigma", amountSigma, 0, 10);
+        ExtraFields.parseFields(extraFields);
+        requireRange("unusual_value_share", unusualValueShare, 0, 1);
         requireRange("max_event_age in ms", maxEventAge.toMillis(), 0, MAX_MILLIS);
         requireRange("late_event_share", lateEventShare, 0, 1);
         requireRange("max_late_event_age in ms", maxLateEventAge.toMillis(), 0, MAX_MILLIS);

@@ -28,6 +28,13 @@ class WorkloadTest {
         assertThat(workload.cardCount()).isEqualTo(40_000_000);
     }
 
+    @Test
+    void readsTheExtraFieldsOfTheFraudRulesWorkload() {
+        Workload workload = Workload.load(Path.of("../workloads/fraud-rules.yaml"), Map.of());
+        assertThat(ExtraFields.parseFields(workload.extraFields()))
+                .containsExactly(new ExtraFields.Field("country", 50), new ExtraFields.Field("device", 30_000_000));
+    }
+
     @ParameterizedTest
     @CsvSource({
         "rate, 0",
@@ -36,6 +43,8 @@ class WorkloadTest {
         "duration, 60",
         "card_count, 1.5",
         "retry_share, 2",
+        "extra_fields, country",
+        "extra_fields, country=0",
         "speed, 1",
         "seed, ''"
     })

@@ -1,0 +1,97 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.AggregateValues;
+import java.math.BigInteger;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The declaration of an aggregate and its brute-force definition. An event is a map of its fields, with its time.
+ *
+ * @param field empty for a count
+ */
+record AggregateModel(String function, String field, Window window, Filter filter) {
+    static final int CAP = 3;
+
+    /** {@code covers} tests an event time and an {@code as_of}. */
+    record Window(String declaration, BiPredicate<Long, Long> covers) {
+        static Window createSliding(long lengthMillis, long resolutionMillis) {
+            return new Window(
+                    "window: %dms, resolution: %dms".formatted(lengthMillis, resolutionMillis),
+                    (time, asOf) -> time / resolutionMillis >= (asOf - lengthMillis + 1) / resolutionMillis);
+        }
+
+        static Window createDay(ZoneId zone) {
+            return new Window(
+                    "window: day, time_zone: " + zone,
+                    (time, asOf) -> !LocalDate.ofInstant(Instant.ofEpochMilli(time), zone)
+                            .isBefore(LocalDate.ofInstant(Instant.ofEpochMilli(asOf), zone)));
+        }
+    }
+
+    /** {@code source} is empty for no filter. */
+    record Filter(String source, Predicate<Map<String, Object>> matches) {}
+
+    String toYaml() {
+        return "{function: %s, %s%s%s%s}"
+                .formatted(
+                        function,
+                        window.declaration(),
+                        field.isEmpty() ? "" : ", field: " + field,
+                        function.equals("count_distinct") ? ", cap: " + CAP : "",
+                        filter.source().isEmpty() ? "" : ", where: \"%s\"".formatted(filter.source()));
+    }
+
+    /** {@code events} are in the order of their application. */
+    @Nullable
+    Object computeValue(List<Map<String, Object>> events, long asOf) {
+        List<Object> values = events.stream()
+                .filter(event -> window.covers().test(getTime(event), asOf)
+                        && filter.matches().test(event))
+                .sorted(Comparator.comparingLong(AggregateModel::getTime))
+                .map(event -> field.isEmpty() ? (Object) 1L : event.get(field))
+                .filter(Objects::nonNull)
+                .toList();
+        return switch (function) {
+            case "count", "sum" -> {
+                BigInteger sum = sumValues(values);
+                yield sum.bitLength() < Long.SIZE ? (Object) sum.longValueExact() : sum;
+            }
+            case "count_distinct" -> {
+                long count = values.stream().distinct().count();
+                yield count > CAP ? new AggregateValues.LowerBound(CAP + 1) : (Object) count;
+            }
+            default -> values.isEmpty() ? null : selectValue(values);
+        };
+    }
+
+    private Object selectValue(List<Object> values) {
+        return switch (function) {
+            case "avg" -> sumValues(values).doubleValue() / values.size();
+            case "min" ->
+                values.stream().map(Long.class::cast).min(Long::compare).orElseThrow();
+            case "max" ->
+                values.stream().map(Long.class::cast).max(Long::compare).orElseThrow();
+            case "first" -> values.getFirst();
+            default -> values.getLast();
+        };
+    }
+
+    private static BigInteger sumValues(List<Object> values) {
+        return values.stream()
+                .map(value -> BigInteger.valueOf(value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value))
+                .reduce(BigInteger.ZERO, BigInteger::add);
+    }
+
+    private static long getTime(Map<String, Object> event) {
+        return (Long) Objects.requireNonNull(event.get("time"));
+    }
+}

@@ -1,0 +1,231 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.processor.AggregateModel.Filter;
+import com.nivaro.velocity.processor.AggregateModel.Window;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.AggregateValues;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Position;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+
+/**
+ * Draws a schema of random functions, windows and filters on a primary, an optional and a composite key. It then
+ * appends late events and events of equal time, updates them, takes checkpoints and restarts, across a change of
+ * daylight-saving time, and compares every answer with {@link AggregateModel}.
+ */
+class AggregatePropertyTest {
+    private static final long MINUTE = 60_000;
+    private static final List<List<String>> KEY_FIELDS =
+            List.of(List.of("card"), List.of("device"), List.of("card", "device"));
+    private static final List<Window> WINDOWS = List.of(
+            Window.createSliding(30 * MINUTE, 1),
+            Window.createSliding(300 * MINUTE, 1),
+            Window.createSliding(2000 * MINUTE, 1),
+            Window.createSliding(400 * MINUTE, 70 * MINUTE),
+            Window.createDay(ZoneId.of("America/New_York")),
+            new Window("window: lifetime", (_, _) -> true));
+    private static final List<Filter> IMMUTABLE_FILTERS = List.of(
+            new Filter("", _ -> true),
+            new Filter("", _ -> true),
+            new Filter("event.fee > 1", event -> event.get("fee") instanceof Long fee && fee > 1),
+            new Filter(
+                    "!has(event.country) || event.card == 'card1' || event.id.endsWith('7')",
+                    event -> !event.containsKey("country")
+                            || "card1".equals(event.get("card"))
+                            || String.valueOf(event.get("id")).endsWith("7")));
+    private static final Filter MUTABLE_FILTER =
+            new Filter("!event.declined", event -> Objects.equals(event.get("declined"), false));
+
+    @Property(tries = 14, seed = "20270107", shrinking = ShrinkingMode.OFF)
+    void matchesTheModel(@ForAll long seed) {
+        new Scenario(seed).runScenario();
+    }
+
+    private static String formatSchema(Object[] declarations) {
+        return """
+                streams:
+                  transactions:
+                    fields:
+                      card: string
+                      device: {type: string, optional: true}
+                      country: {type: string, optional: true}
+                      amount: int
+                      fee: {type: int, optional: true}
+                      online: {type: bool, default: true}
+                    mutable_fields:
+                      declined: {type: bool, default: false}
+                      score: {type: int, optional: true}
+                    primary_key: card
+                    composite_keys: {card_device: [card, device]}
+                    aggregates: {card: {%s}, device: {%s}, card_device: {%s}}
+                    decisions:
+                      review:
+                        target: event
+                        parameters: {declined: bool, score: int}
+                        update: {declined: params.declined, score: params.score}
+                """.formatted(declarations);
+    }
+
+    private static final class Scenario {
+        private final Random random;
+        private final List<List<AggregateModel>> modelsByKey;
+        private final Requests requests;
+        private final TestReplica replica;
+        private final List<Map<String, Object>> events = new ArrayList<>();
+        private long clock = Instant.parse("2026-10-31T02:00:00Z").toEpochMilli();
+
+        Scenario(long seed) {
+            random = new Random(seed);
+            modelsByKey = KEY_FIELDS.stream()
+                    .map(_ -> Stream.generate(this::drawAggregate)
+                            .limit(1 + random.nextInt(random.nextBoolean() ? 3 : 30))
+                            .toList())
+                    .toList();
+            Object[] declarations = modelsByKey.stream()
+                    .map(models -> IntStream.range(0, models.size())
+                            .mapToObj(index ->
+                                    "a%d: %s".formatted(index, models.get(index).toYaml()))
+                            .collect(Collectors.joining(", ")))
+                    .toArray();
+            requests = new Requests(Schema.parse(formatSchema(declarations), "model.yaml"), 0);
+            replica = new TestReplica(requests.schema(), 0, 1, seed);
+        }
+
+        void runScenario() {
+            try (replica) {
+                for (int step = 0; step < 400; step++) {
+                    clock += random.nextInt(3) == 0 ? random.nextInt(60) * MINUTE + random.nextInt(3) - 1 + MINUTE : 0;
+                    switch (events.isEmpty() ? -1 : random.nextInt(16)) {
+                        case 0, 1 -> replica.advanceCheckpoint();
+                        case 2, 3, 4 -> replica.getState().sweep();
+                        case 5 -> restartRarely();
+                        case 6, 7 -> updateEvent(pick(events), step);
+                        case 8, 9 -> checkKeys(pick(events));
+                        default -> appendEvent();
+                    }
+                }
+            }
+        }
+
+        /** Most snapshot passes complete between two restarts, so that older inputs are discarded. */
+        private void restartRarely() {
+            if (random.nextInt(3) == 0) {
+                replica.restartReplica(random.nextLong());
+            }
+        }
+
+        private AggregateModel drawAggregate() {
+            String function = pick(List.of("count", "sum", "avg", "min", "max", "count_distinct", "first", "last"));
+            String field = switch (function) {
+                case "count" -> "";
+                case "sum", "avg" -> pick(List.of("amount", "fee", "online", "score", "declined"));
+                case "min", "max" -> pick(List.of("amount", "fee"));
+                default -> pick(List.of("amount", "fee", "online", "country", "card"));
+            };
+            boolean isInvertible = List.of("count", "sum", "avg").contains(function);
+            Filter filter = isInvertible && random.nextInt(3) == 0 ? MUTABLE_FILTER : pick(IMMUTABLE_FILTERS);
+            return new AggregateModel(function, field, pick(WINDOWS), filter);
+        }
+
+        private void appendEvent() {
+            Map<String, Object> event = new HashMap<>(Map.of("amount", drawNumber()));
+            putOptionalField(event, "device", "device" + random.nextInt(2));
+            putOptionalField(event, "country", pick(List.of("", "DE", "US", "0042", "a country with a long name")));
+            putOptionalField(event, "fee", (long) random.nextInt(5));
+            putOptionalField(event, "online", random.nextBoolean());
+            String id = Integer.toString(events.size());
+            String card = "card" + random.nextInt(3);
+            long time = clock - pick(List.of(0L, 0L, -5L, 30 * MINUTE - 1, random.nextInt(2500) * MINUTE));
+            byte[] body = requests.encodeAppend(id, card, time, event);
+            boolean excludesCurrent = random.nextInt(4) == 0;
+            body[1] |= (byte) (excludesCurrent ? PreparedAppend.FLAG_EXCLUDE_CURRENT : 0);
+            event.putAll(Map.of("id", id, "card", card, "time", time, "declined", false));
+            event.putIfAbsent("online", true);
+            ByteReader answer = replica.executeWrite(FrameType.APPEND, body, clock);
+            Position.read(answer, 0);
+            assertThat(answer.readVarLong()).isEqualTo(clock);
+            assertThat(answer.readBoolean()).isFalse();
+            if (excludesCurrent) {
+                checkValues(answer, 0, event, clock);
+                events.add(event);
+            } else {
+                events.add(event);
+                checkValues(answer, 0, event, clock);
+            }
+        }
+
+        private void updateEvent(Map<String, Object> event, int step) {
+            Map<String, Object> parameters = Map.of("declined", random.nextBoolean(), "score", drawNumber());
+            String card = String.valueOf(event.get("card"));
+            byte[] body =
+                    requests.encodeDecision("review", "k" + step, card, String.valueOf(event.get("id")), parameters);
+            replica.executeWrite(FrameType.DECIDE, body, clock);
+            event.putAll(parameters);
+        }
+
+        private void checkKeys(Map<String, Object> event) {
+            PartitionState state = replica.getState();
+            ByteWriter batch = new ByteWriter();
+            long lastSequence = state.writeDeltaBatch(0, state.getDeliveredSequence(0), Integer.MAX_VALUE, batch);
+            ByteWriter entry = TestReplica.beginEntry(clock);
+            state.writeDeliverCommand(new ByteReader(batch.toByteArray()), entry);
+            state.writeTrimCommand(new long[] {lastSequence}, entry);
+            replica.applyEntry(entry, null);
+            for (int keyIndex = 0; keyIndex < (event.containsKey("device") ? KEY_FIELDS.size() : 1); keyIndex++) {
+                ByteWriter query =
+                        new ByteWriter().writeVarLong(0).writeVarLong(keyIndex).writeByte(0);
+                KEY_FIELDS.get(keyIndex).forEach(field -> Requests.writeText(query, String.valueOf(event.get(field))));
+                long asOf = clock + (random.nextBoolean() ? 0 : random.nextLong(2100) * MINUTE);
+                checkValues(
+                        replica.executeRead(FrameType.READ_AGGREGATES, query.toByteArray(), asOf),
+                        keyIndex,
+                        event,
+                        asOf);
+            }
+        }
+
+        private void checkValues(ByteReader answer, int keyIndex, Map<String, Object> keyEvent, long asOf) {
+            List<Map<String, Object>> keyEvents = events.stream()
+                    .filter(event -> KEY_FIELDS.get(keyIndex).stream()
+                            .allMatch(field -> Objects.equals(event.get(field), keyEvent.get(field))))
+                    .toList();
+            assertThat(answer.readCount()).isEqualTo(modelsByKey.get(keyIndex).size());
+            for (AggregateModel model : modelsByKey.get(keyIndex)) {
+                assertThat(AggregateValues.read(answer))
+                        .as(() -> "%s of %s".formatted(model.toYaml(), KEY_FIELDS.get(keyIndex)))
+                        .isEqualTo(model.computeValue(keyEvents, asOf));
+            }
+        }
+
+        private long drawNumber() {
+            return pick(List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, random.nextLong(), random.nextLong(-9, 9), 7L));
+        }
+
+        private void putOptionalField(Map<String, Object> event, String name, Object value) {
+            if (random.nextInt(4) > 0) {
+                event.put(name, value);
+            }
+        }
+
+        private <T> T pick(List<T> choices) {
+            return choices.get(random.nextInt(choices.size()));
+        }
+    }
+}
