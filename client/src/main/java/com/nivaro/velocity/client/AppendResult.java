@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param originalPosition where the event was first applied if it is a duplicate, otherwise null
  * @param included the answers for {@link AppendOptions#include}, by key name
  * @param missing the included key names that were not ready by the deadline
+ * @param decision the outcome if the event names a decision, otherwise null. A duplicate has the original outcome.
  */
 public record AppendResult(
         Aggregates aggregates,
@@ -21,8 +22,14 @@ public record AppendResult(
         @Nullable Position originalPosition,
         Map<String, ReadResult> included,
         List<String> missing,
+        @Nullable DecisionResult decision,
         UUID clusterId)
         implements Answer {
+    /** Returns whether the event named a decision that declined it. */
+    public boolean isDeclined() {
+        return decision != null && !decision.approved();
+    }
+
     public boolean isDuplicate() {
         return originalPosition != null;
     }

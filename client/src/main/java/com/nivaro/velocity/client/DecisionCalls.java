@@ -57,6 +57,15 @@ final class DecisionCalls {
                         }));
     }
 
+    /** Writes the decision of an append and its parameters. */
+    static void writeGuard(ByteWriter body, StreamCodec stream, Event.Guard guard) {
+        int decisionIndex = stream.getDecisionIndex(guard.decision());
+        FieldCodec parameters = stream.getParameters(decisionIndex);
+        ByteWriter values = new ByteWriter();
+        parameters.writeValues(values, parameters.resolveValues(guard.parameters()));
+        body.writeVarLong(decisionIndex).writeSizedBytes(values.toByteArray());
+    }
+
     static CompletableFuture<Optional<DecisionResult>> findOutcome(
             Call call, String streamName, String decisionName, String idempotencyKey, ReadOptions options) {
         StreamCodec stream = call.cluster().getStream(streamName);

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -9,8 +11,13 @@ public final class Event {
     private final boolean hasTime;
     private final long timeMillis;
     private final @Nullable FieldValue fields;
+    private final @Nullable Guard guard;
 
-    private Event(String id, boolean hasTime, long timeMillis, @Nullable FieldValue fields) {
+    /** The decision that guards the append, and its parameters. */
+    record Guard(String decision, @Nullable FieldValue parameters) {}
+
+    private Event(String id, boolean hasTime, long timeMillis, @Nullable FieldValue fields, @Nullable Guard guard) {
+        this.guard = guard;
         this.id = id;
         this.hasTime = hasTime;
         this.timeMillis = timeMillis;
@@ -19,25 +26,48 @@ public final class Event {
 
     /** Starts an event. Its stream, primary key and {@code id} identify it, and it takes effect at most once. */
     public static Event withId(String id) {
-        return new Event(Objects.requireNonNull(id, "id"), false, 0, null);
+        return new Event(Objects.requireNonNull(id, "id"), false, 0, null, null);
     }
 
     /** Sets the event's time in epoch milliseconds. The default is the time at which it is logged. */
     public Event withTime(long epochMillis) {
-        return new Event(id, true, epochMillis, fields);
+        return new Event(id, true, epochMillis, fields, guard);
     }
 
     public Event with(String fieldName, String value) {
-        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields));
+        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard);
     }
 
     /** Sets an {@code int} or {@code timestamp} field. */
     public Event with(String fieldName, long value) {
-        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields));
+        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard);
     }
 
     public Event with(String fieldName, boolean value) {
-        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields));
+        return new Event(id, hasTime, timeMillis, FieldValue.of(fieldName, value, fields), guard);
+    }
+
+    /**
+     * Names a decision with {@code target: append}, which runs in the same commit; {@link AppendResult#decision} has its
+     * outcome. The decision and its parameters are part of the payload that a retry must repeat.
+     */
+    public Event withDecision(String decision) {
+        Objects.requireNonNull(decision, "decision");
+        return new Event(
+                id, hasTime, timeMillis, fields, new Guard(decision, guard == null ? null : guard.parameters()));
+    }
+
+    /** Sets a parameter of the decision, which must have been named. */
+    public Event withParameter(String parameterName, String value) {
+        return withParameters(FieldValue.of(parameterName, value, requireGuard().parameters()));
+    }
+
+    public Event withParameter(String parameterName, long value) {
+        return withParameters(FieldValue.of(parameterName, value, requireGuard().parameters()));
+    }
+
+    public Event withParameter(String parameterName, boolean value) {
+        return withParameters(FieldValue.of(parameterName, value, requireGuard().parameters()));
     }
 
     public String getId() {
@@ -55,5 +85,22 @@ public final class Event {
     @Nullable
     FieldValue getFields() {
         return fields;
+    }
+
+    @Nullable
+    Guard getGuard() {
+        return guard;
+    }
+
+    private Guard requireGuard() {
+        if (guard == null) {
+            throw new VelocityException(ErrorCode.INVALID_INPUT, "an append with parameters must name a decision");
+        }
+        return guard;
+    }
+
+    private Event withParameters(FieldValue parameters) {
+        return new Event(
+                id, hasTime, timeMillis, fields, new Guard(requireGuard().decision(), parameters));
     }
 }

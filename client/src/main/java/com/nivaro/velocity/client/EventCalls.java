@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 final class EventCalls {
     private static final int APPEND_FLAG_TIME = 1;
     private static final int APPEND_FLAG_EXCLUDE_CURRENT = 2;
+    private static final int APPEND_FLAG_DECISION = 4;
     private static final int READ_FLAG_SOURCES = 1;
     private static final int TYPICAL_APPEND_BYTES = 80;
 
@@ -33,10 +34,12 @@ final class EventCalls {
             stream.getKeyIndex(include.get(index));
         }
         @Nullable FieldValue[] values = stream.getFields().resolveValues(event.getFields());
+        Event.Guard guard = event.getGuard();
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
         body.writeVarLong(stream.getId())
                 .writeByte((event.hasTime() ? APPEND_FLAG_TIME : 0)
-                        | (options.excludeCurrent() ? APPEND_FLAG_EXCLUDE_CURRENT : 0));
+                        | (options.excludeCurrent() ? APPEND_FLAG_EXCLUDE_CURRENT : 0)
+                        | (guard == null ? 0 : APPEND_FLAG_DECISION));
         FieldCodec.writeKey(body, "id", event.getId());
         int keyPartition = cluster.writePartitionKey(
                 body, stream.getKeyLabel(0), stream.getFields().getPrimaryKey(values));
@@ -47,17 +50,30 @@ final class EventCalls {
             }
             body.writeVarLong(event.getTimeMillis());
         }
+        if (guard != null) {
+            DecisionCalls.writeGuard(body, stream, guard);
+        }
         stream.getFields().writeValues(body, values);
         requireSize(body, "event");
         CompletableFuture<AppendResult> appended =
                 call.submitWrite(FrameType.APPEND, keyPartition, body, (answer, partition, nodeId) -> {
+                    DecisionResult decision = guard == null
+                            ? null
+                            : DecisionCalls.readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
                     Position position = Position.read(answer, partition);
                     long asOf = answer.readVarLong();
                     Position originalPosition = answer.readBoolean() ? Position.read(answer, partition) : null;
                     Aggregates aggregates = Aggregates.read(answer, stream.getAggregateNames(0));
                     cluster.recordWrite(position);
                     return new AppendResult(
-                            aggregates, asOf, position, originalPosition, Map.of(), List.of(), cluster.getClusterId());
+                            aggregates,
+                            asOf,
+                            position,
+                            originalPosition,
+                            Map.of(),
+                            List.of(),
+                            decision,
+                            cluster.getClusterId());
                 });
         return include.isEmpty()
                 ? appended
@@ -166,6 +182,7 @@ final class EventCalls {
                     result.originalPosition(),
                     Collections.unmodifiableMap(included),
                     missing,
+                    result.decision(),
                     result.clusterId());
         });
     }
