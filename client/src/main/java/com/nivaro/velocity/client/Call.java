@@ -47,7 +47,7 @@ record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
     }
 
     boolean hasReplica(int nodeId, int partition) {
-        return cluster.getLayout().getReplicas(partition).stream().anyMatch(node -> node.id() == nodeId);
+        return cluster.getLayout().hasReplica(partition, nodeId);
     }
 
     /** Only a secondary key depends on partitions other than its own. Returns whether any position was written. */

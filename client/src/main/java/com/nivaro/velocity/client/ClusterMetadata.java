@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What callers need to encode requests: the layout, the schema and the offsets of their own writes. Thread-safe. */
 final class ClusterMetadata {
-    private final ClusterLayout layout;
+    private volatile ClusterLayout layout;
     private final SchemaDescriptor schema;
     private final Map<String, StreamCodec> streams = new LinkedHashMap<>();
 
@@ -38,6 +38,11 @@ final class ClusterMetadata {
 
     ClusterLayout getLayout() {
         return layout;
+    }
+
+    /** Called on the I/O thread. */
+    void setLayout(ClusterLayout newLayout) {
+        layout = newLayout;
     }
 
     UUID getClusterId() {
@@ -96,7 +101,6 @@ final class ClusterMetadata {
                             .formatted(welcome.nodeId(), other.getClusterId(), expectedNodeId, getClusterId()));
         }
         if (other.getPartitionCount() != layout.getPartitionCount()
-                || other.getNodes().size() != layout.getNodes().size()
                 || !welcome.schema().equals(schema)) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.protocol.ShardStatus;
 import java.util.List;
 import java.util.Map;
@@ -9,17 +10,29 @@ import java.util.UUID;
 /**
  * The cluster as one client sees it.
  *
+ * @param metadataGroup holds the cluster map; its number is {@code ClusterLayout.METADATA_PARTITION}
+ * @param moves those in progress
+ * @param plannedMoveCount those that have not started
  * @param problems what an operator should know or do; empty if the cluster is healthy
  */
 public record ClusterStatus(
-        UUID clusterId, long schemaVersion, List<Node> nodes, List<Partition> partitions, List<String> problems) {
+        UUID clusterId,
+        long schemaVersion,
+        long layoutVersion,
+        List<Node> nodes,
+        List<Partition> partitions,
+        Partition metadataGroup,
+        List<Move> moves,
+        long plannedMoveCount,
+        List<String> problems) {
     /**
      * One node.
      *
      * @param reachable whether every shard answered
      * @param counters summed over its shards; empty if it is unreachable
      */
-    public record Node(int id, String zone, String address, boolean reachable, Map<String, Long> counters) {}
+    public record Node(
+            int id, String zone, String address, NodeState state, boolean reachable, Map<String, Long> counters) {}
 
     /**
      * One partition.
@@ -32,6 +45,9 @@ public record ClusterStatus(
 
     /** One replica. {@link ShardStatus.Replica} describes the components. */
     public record Replica(int nodeId, String role, long epoch, long offset, long stalenessMillis, String problem) {}
+
+    /** A replica on its way to another node of its zone. */
+    public record Move(int partition, int fromNodeId, int toNodeId) {}
 
     public boolean isHealthy() {
         return problems.isEmpty();

@@ -232,9 +232,11 @@ final class Connection {
             pool.onResponse(this, frame);
         } else if (ready && type == FrameType.OWNER_CHANGED) {
             pool.updateOwner(PartitionOwner.read(frame));
+        } else if (ready && type == FrameType.LAYOUT_CHANGED) {
+            pool.receiveLayout(frame);
         } else if (!ready && type == FrameType.WELCOME) {
             Welcome welcome = Welcome.read(frame);
-            if (pool.acceptWelcome(this, welcome)) {
+            if (pool.acceptWelcome(this, welcome) && !closed) {
                 ready = true;
                 failureCount = 0;
                 pool.onReady(welcome.owners());

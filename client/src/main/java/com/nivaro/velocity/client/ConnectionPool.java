@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -13,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -35,6 +37,10 @@ final class ConnectionPool {
 
     private final Queue<Connection> unflushedConnections = new ArrayDeque<>();
     private PartitionRoute[] routes = {};
+    /** Assumed for a node until it answers. */
+    private int defaultShardCount;
+
+    private boolean closed;
     private volatile @Nullable ClusterMetadata metadata;
     private @Nullable VelocityException credentialRefusal;
 
@@ -45,13 +51,9 @@ final class ConnectionPool {
     }
 
     void start() {
-        List<Connection> seeds = options.servers().stream()
-                .map(address -> new Connection(this, eventLoop, address, NodeAddress.NO_NODE, 0))
-                .toList();
-        connectionsByNode.put(NodeAddress.NO_NODE, seeds);
-        seeds.forEach(Connection::open);
+        openSeeds();
         eventLoop.scheduleWithFixedDelay(
-                () -> forEachConnection(Connection::checkHealth),
+                this::checkHealth,
                 Connection.HEALTH_CHECK_INTERVAL_MILLIS,
                 Connection.HEALTH_CHECK_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);
@@ -93,7 +95,33 @@ final class ConnectionPool {
     }
 
     PartitionRoute getRoute(int partition) {
-        return routes[partition];
+        return routes[partition == ClusterLayout.METADATA_PARTITION ? routes.length - 1 : partition];
+    }
+
+    @Nullable
+    Connection findShardConnection(int nodeId, int shardSlot) {
+        List<Connection> connections = getConnections(nodeId);
+        return connections.isEmpty() ? null : connections.get(shardSlot % connections.size());
+    }
+
+    @Nullable
+    Connection findReplicaConnection(int partition, int nodeId) {
+        int index = getRoute(partition).findIndex(nodeId);
+        return index == Request.NONE ? null : getRoute(partition).getConnections()[index];
+    }
+
+    /** Returns whether the map routes {@code partition} to {@code connection}, with no move that explains a refusal. */
+    boolean isSettledReplica(int partition, Connection connection) {
+        return connection.equals(findReplicaConnection(partition, connection.getNodeId()))
+                && !Objects.requireNonNull(metadata).getLayout().isMoving(partition);
+    }
+
+    /** Every shard announces each map, so the version comes first and spares decoding the copies. */
+    void receiveLayout(ByteReader frame) {
+        ClusterMetadata cluster = Objects.requireNonNull(metadata);
+        if (frame.readVarLong() > cluster.getLayout().getVersion()) {
+            updateLayout(cluster, ClusterLayout.read(frame));
+        }
     }
 
     void requestFlush(Connection connection) {
@@ -111,6 +139,7 @@ final class ConnectionPool {
     }
 
     void close() {
+        closed = true;
         forEachConnection(Connection::close);
     }
 
@@ -125,6 +154,11 @@ final class ConnectionPool {
             connectCluster(connection.getAddress(), welcome);
             return false;
         }
+        if (connection.getNodeId() == NodeAddress.NO_NODE) {
+            updateLayout(cluster, welcome.layout());
+            closeConnections(NodeAddress.NO_NODE);
+            return false;
+        }
         NodeAddress node = cluster.getLayout().getNode(connection.getNodeId());
         if (welcome.nodeId() != node.id() && !connection.getAddress().equals(getAdvertisedAddress(node))) {
             // The seed address leads to several nodes, as a load balancer's does.
@@ -137,6 +171,7 @@ final class ConnectionPool {
             reconnectNode(cluster.getLayout(), node.id(), connection.getAddress(), welcome.shardCount());
             return false;
         }
+        updateLayout(cluster, welcome.layout());
         return true;
     }
 
@@ -155,7 +190,8 @@ final class ConnectionPool {
     }
 
     void updateOwner(PartitionOwner owner) {
-        if (owner.partition() < routes.length && routes[owner.partition()].updateOwner(owner.nodeId(), owner.epoch())) {
+        if (owner.partition() < routes.length - 1
+                && routes[owner.partition()].updateOwner(owner.nodeId(), owner.epoch())) {
             dispatcher.onOwnerChanged(owner.partition());
         }
     }
@@ -164,51 +200,101 @@ final class ConnectionPool {
         ClusterLayout layout = welcome.layout();
         ClusterMetadata cluster = new ClusterMetadata(layout, welcome.schema(), options.readYourWrites());
         cluster.addHashKeys(welcome.hashKeys());
-        List<String> zones =
-                layout.getReplicas(0).stream().map(NodeAddress::zone).toList();
+        List<String> zones = layout.getZones();
         String zone = options.zone();
         if (zone == null || !zones.contains(zone)) {
-            zone = layout.getNode(welcome.nodeId()).zone();
+            NodeAddress seed = layout.findNode(welcome.nodeId());
+            zone = seed == null ? zones.get(0) : seed.zone();
             if (options.zone() != null) {
                 LOGGER.warn("zone '{}' is not one of {}; reading from zone '{}'", options.zone(), zones, zone);
             }
         }
         int localIndex = zones.indexOf(zone);
-        routes = IntStream.range(0, layout.getPartitionCount())
+        // The last route is the metadata group's.
+        routes = layout.streamGroups()
                 .mapToObj(partition -> new PartitionRoute(localIndex))
                 .toArray(PartitionRoute[]::new);
-        getConnections(NodeAddress.NO_NODE).forEach(Connection::close);
-        connectionsByNode.remove(NodeAddress.NO_NODE);
-        for (NodeAddress node : layout.getNodes()) {
-            // The seed address is known to work. Other nodes are assumed to have as many shards until they answer.
-            reconnectNode(
-                    layout,
-                    node.id(),
-                    node.id() == welcome.nodeId() ? seedAddress : getAdvertisedAddress(node),
-                    welcome.shardCount());
+        defaultShardCount = welcome.shardCount();
+        closeConnections(NodeAddress.NO_NODE);
+        if (layout.findNode(welcome.nodeId()) != null) {
+            // The seed address is known to work.
+            openConnections(welcome.nodeId(), seedAddress, defaultShardCount);
         }
+        connectNodes(layout);
         metadata = cluster;
         onReady(welcome.owners());
     }
 
+    /** Adopts {@code layout} if it is newer. Requests move to the new routes at their next attempt. */
+    private void updateLayout(ClusterMetadata cluster, ClusterLayout layout) {
+        ClusterLayout previous = cluster.getLayout();
+        if (!layout.getClusterId().equals(previous.getClusterId())
+                || layout.getPartitionCount() != previous.getPartitionCount()) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "found cluster %s, expected cluster %s".formatted(layout.getClusterId(), previous.getClusterId()));
+        }
+        if (layout.getVersion() > previous.getVersion()) {
+            cluster.setLayout(layout);
+            previous.getNodes().stream()
+                    .filter(node -> !node.equals(layout.findNode(node.id())))
+                    .forEach(node -> closeConnections(node.id()));
+            connectNodes(layout);
+            dispatcher.dispatchWaitingRequests();
+        }
+    }
+
+    /** Connects to the nodes that have no connections, and rebuilds the routes. */
+    private void connectNodes(ClusterLayout layout) {
+        for (NodeAddress node : layout.getNodes()) {
+            if (getConnections(node.id()).isEmpty()) {
+                openConnections(node.id(), getAdvertisedAddress(node), defaultShardCount);
+            }
+        }
+        layout.streamGroups()
+                .forEach(partition -> getRoute(partition)
+                        .setConnections(layout.getHolders(partition).stream()
+                                .map(node -> findShardConnection(node.id(), layout.getShardSlot(partition, node.id())))
+                                .toArray(Connection[]::new)));
+    }
+
     private void reconnectNode(ClusterLayout layout, int nodeId, InetSocketAddress address, int shardCount) {
-        List<Connection> oldConnections = getConnections(nodeId);
+        getConnections(nodeId).forEach(Connection::close);
+        openConnections(nodeId, address, shardCount);
+        connectNodes(layout);
+    }
+
+    private void openConnections(int nodeId, InetSocketAddress address, int shardCount) {
         List<Connection> connections = IntStream.range(0, shardCount)
                 .mapToObj(shardIndex -> new Connection(this, eventLoop, address, nodeId, shardIndex))
                 .toList();
-        // Closing ends the pending attempts, which refer to the elements of the routes, so it comes first.
-        oldConnections.forEach(Connection::close);
         connectionsByNode.put(nodeId, connections);
-        NodeAddress node = layout.getNode(nodeId);
-        for (int partition = 0; partition < routes.length; partition++) {
-            int index = layout.getReplicas(partition).indexOf(node);
-            if (index >= 0) {
-                routes[partition].connections[index] =
-                        connections.get(layout.getShardIndex(partition, nodeId, shardCount));
-            }
-        }
         // A new socket can reuse the descriptor of one just closed, whose events are still in the current epoll batch.
         eventLoop.execute(() -> connections.forEach(Connection::open));
+    }
+
+    private void closeConnections(int nodeId) {
+        getConnections(nodeId).forEach(Connection::close);
+        connectionsByNode.remove(nodeId);
+    }
+
+    private void openSeeds() {
+        List<Connection> seeds = options.servers().stream()
+                .map(address -> new Connection(this, eventLoop, address, NodeAddress.NO_NODE, 0))
+                .toList();
+        connectionsByNode.put(NodeAddress.NO_NODE, seeds);
+        seeds.forEach(Connection::open);
+    }
+
+    /** If every known node is gone, a seed address may by now lead to one of their successors. */
+    private void checkHealth() {
+        forEachConnection(Connection::checkHealth);
+        if (connectionsByNode.values().stream()
+                        .allMatch(connections -> connections.get(0).hasFailed())
+                && !connectionsByNode.containsKey(NodeAddress.NO_NODE)
+                && !closed) {
+            openSeeds();
+        }
     }
 
     private void forEachConnection(Consumer<Connection> action) {

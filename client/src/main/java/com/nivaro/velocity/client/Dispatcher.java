@@ -10,7 +10,6 @@ import com.nivaro.velocity.protocol.VelocityException;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +76,7 @@ final class Dispatcher {
         request.pendingMask &= ~(1 << index);
         handleRefusal(request, refusal, System.nanoTime());
         pool.updateOwner(hint);
-        if (refusal.getCode() == ErrorCode.WRONG_SHARD) {
+        if (refusal.getCode() == ErrorCode.WRONG_SHARD && pool.isSettledReplica(request.partition, connection)) {
             connection.reconnect("the shard does not hold the partition");
         }
     }
@@ -107,7 +106,7 @@ final class Dispatcher {
         });
     }
 
-    /** Called when a connection becomes ready. */
+    /** Called when a connection becomes ready, or the map changes. */
     void dispatchWaitingRequests() {
         long nowNanos = System.nanoTime();
         table.forEach(request -> {
@@ -136,7 +135,7 @@ final class Dispatcher {
             dispatchOperatorRequest(request, nowNanos);
         } else {
             PartitionRoute route = pool.getRoute(request.partition);
-            request.candidates = route.connections;
+            request.setCandidates(route.getConnections());
             if (request.kind == Request.Kind.WRITE) {
                 dispatchToReplica(request, route.chooseWriteIndex(request), nowNanos);
             } else if (request.pinnedNodeId != NodeAddress.NO_NODE) {
@@ -148,6 +147,10 @@ final class Dispatcher {
     }
 
     private void dispatchToReplica(Request<?> request, int index, long nowNanos) {
+        if (index == Request.NONE) {
+            failRequest(request, createAbsenceError(request));
+            return;
+        }
         if (!request.isPendingAt(index) && request.candidates[index].isWritable()) {
             sendAttempt(request, index, nowNanos);
         }
@@ -183,15 +186,12 @@ final class Dispatcher {
     }
 
     private void dispatchOperatorRequest(Request<?> request, long nowNanos) {
-        Connection connection;
-        if (request.shardIndex == Request.NONE) {
-            PartitionRoute route = pool.getRoute(request.partition);
-            connection = route.connections[route.findIndex(request.pinnedNodeId)];
-        } else {
-            List<Connection> connections = pool.getConnections(request.pinnedNodeId);
-            connection = connections.get(request.shardIndex % connections.size());
-        }
-        if (connection.hasFailed()) {
+        Connection connection = request.shardIndex == Request.NONE
+                ? pool.findReplicaConnection(request.partition, request.pinnedNodeId)
+                : pool.findShardConnection(request.pinnedNodeId, request.shardIndex);
+        if (connection == null) {
+            failRequest(request, createAbsenceError(request));
+        } else if (connection.hasFailed()) {
             failRequest(
                     request,
                     new VelocityException(
@@ -199,9 +199,16 @@ final class Dispatcher {
                             "node %d is unreachable at %s"
                                     .formatted(request.pinnedNodeId, connection.describeState())));
         } else {
-            request.candidates = new Connection[] {connection};
+            request.setCandidates(new Connection[] {connection});
             dispatchToReplica(request, 0, nowNanos);
         }
+    }
+
+    private static VelocityException createAbsenceError(Request<?> request) {
+        return new VelocityException(
+                ErrorCode.NO_QUORUM,
+                "node %d has left the cluster, or no longer holds partition %d"
+                        .formatted(request.pinnedNodeId, request.partition));
     }
 
     private void sendAttempt(Request<?> request, int index, long nowNanos) {
@@ -242,7 +249,7 @@ final class Dispatcher {
     private <T> void completeRequest(Request<T> request, int index, ByteReader answer) {
         int nodeId = index == Request.NONE ? NodeAddress.NO_NODE : request.candidates[index].getNodeId();
         T result = request.decoder.decodeAnswer(answer, request.partition, nodeId);
-        if (canTryAnotherReplica(request)) {
+        if (canTryAnotherReplica(request) && index < ClusterLayout.ZONE_COUNT) {
             pool.getRoute(request.partition).recordReadAnswer(request.readClass, request.firstCandidateIndex, index);
         }
         table.remove(request);

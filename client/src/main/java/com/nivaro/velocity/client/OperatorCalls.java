@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -19,9 +20,10 @@ final class OperatorCalls {
 
     static CompletableFuture<ClusterStatus> getStatus(Call call) {
         Map<NodeAddress, CompletableFuture<List<ShardStatus>>> answers = new LinkedHashMap<>();
-        call.cluster().getLayout().getNodes().forEach(node -> answers.put(node, getShardStatuses(call, node.id())));
+        ClusterLayout layout = call.cluster().getLayout();
+        layout.getNodes().forEach(node -> answers.put(node, getShardStatuses(call, node.id())));
         return Futures.whenAllDone(answers.values(), () -> {
-            StatusMerger merger = new StatusMerger(call.cluster());
+            StatusMerger merger = new StatusMerger(call.cluster(), layout);
             answers.forEach((node, answer) -> {
                 try {
                     merger.addNode(node, Futures.getResult(answer));
@@ -41,7 +43,12 @@ final class OperatorCalls {
                 throw new VelocityException(
                         ErrorCode.INVALID_INPUT, "node id=%d is not in the cluster".formatted(nodeId));
             }
-            for (int partition : call.cluster().getLayout().getPartitions(nodeId, 0, 1)) {
+            List<Integer> partitions =
+                    new ArrayList<>(call.cluster().getLayout().getPartitions(nodeId, 0, 1));
+            if (type == FrameType.ACCEPT_DATA_LOSS && call.hasReplica(nodeId, ClusterLayout.METADATA_PARTITION)) {
+                partitions.add(ClusterLayout.METADATA_PARTITION);
+            }
+            for (int partition : partitions) {
                 answers.add(call.submitOperatorRequest(
                         type, nodeId, partition, Request.NONE, (answer, answerPartition, answerNodeId) -> true));
             }

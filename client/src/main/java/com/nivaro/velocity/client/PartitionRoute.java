@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
@@ -16,8 +17,8 @@ final class PartitionRoute {
     private static final long NOT_LAGGING = Long.MIN_VALUE;
     private static final int MAX_RETRIES_AT_FORMER_OWNER = 3;
 
-    /** In the order of {@link ClusterLayout#getReplicas}. The pool updates the elements. */
-    final Connection[] connections = new Connection[REPLICA_COUNT];
+    /** In the order of {@link ClusterLayout#getHolders}, so the current replicas, which serve reads, come first. */
+    private Connection[] connections = {};
 
     private final int localIndex;
 
@@ -48,8 +49,21 @@ final class PartitionRoute {
         return TimeUnit.MILLISECONDS.toNanos(isSecondary && (readClass & MIN_POSITION) != 0 ? 10 : 8);
     }
 
+    /** Returns an array that never changes, so that requests can keep it. */
+    Connection[] getConnections() {
+        return connections;
+    }
+
+    void setConnections(Connection[] newConnections) {
+        if (!Arrays.equals(connections, newConnections)) {
+            int ownerNodeId = ownerIndex == Request.NONE ? NodeAddress.NO_NODE : connections[ownerIndex].getNodeId();
+            connections = newConnections;
+            ownerIndex = findIndex(ownerNodeId);
+        }
+    }
+
     int findIndex(int nodeId) {
-        for (int index = 0; index < REPLICA_COUNT; index++) {
+        for (int index = 0; index < connections.length; index++) {
             if (connections[index].getNodeId() == nodeId) {
                 return index;
             }
@@ -73,7 +87,7 @@ final class PartitionRoute {
         boolean denied =
                 request.retryCount > MAX_RETRIES_AT_FORMER_OWNER && request.wasRefusedWith(ErrorCode.NOT_OWNER);
         return ownerIndex == Request.NONE || denied
-                ? (request.partition + request.retryCount) % REPLICA_COUNT
+                ? (request.partition + request.retryCount) % connections.length
                 : ownerIndex;
     }
 

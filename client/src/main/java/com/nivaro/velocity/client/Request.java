@@ -102,6 +102,17 @@ final class Request<T> extends CompletableFuture<T> {
         return NONE;
     }
 
+    /** Adopts the route of a newer map. The answer to an attempt at a connection that has left it is not awaited. */
+    void setCandidates(Connection[] newCandidates) {
+        int newPendingMask = 0;
+        for (int index = 0; pendingMask != 0 && index < newCandidates.length; index++) {
+            newPendingMask |= findPendingIndex(newCandidates[index]) == NONE ? 0 : 1 << index;
+        }
+        possiblyLogged |= Integer.bitCount(newPendingMask) < Integer.bitCount(pendingMask);
+        pendingMask = newPendingMask;
+        candidates = newCandidates;
+    }
+
     boolean isPendingAt(int candidateIndex) {
         return (pendingMask & 1 << candidateIndex) != 0;
     }

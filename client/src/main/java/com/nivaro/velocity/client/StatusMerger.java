@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.ShardStatus;
 import java.util.ArrayList;
@@ -17,11 +18,13 @@ final class StatusMerger {
     private static final String OWNER_ROLE = "owner";
 
     private final ClusterMetadata cluster;
+    private final ClusterLayout layout;
     private final List<ClusterStatus.Node> nodes = new ArrayList<>();
     private final Map<Integer, List<ClusterStatus.Replica>> replicasByPartition = new HashMap<>();
     private final List<String> problems = new ArrayList<>();
 
-    StatusMerger(ClusterMetadata cluster) {
+    StatusMerger(ClusterMetadata cluster, ClusterLayout layout) {
+        this.layout = layout;
         this.cluster = cluster;
     }
 
@@ -40,7 +43,12 @@ final class StatusMerger {
                                 replica.offset(),
                                 replica.stalenessMillis(),
                                 replica.problem()));
-                if (!replica.problem().isEmpty()) {
+                if (replica.problem().isEmpty()) {
+                    continue;
+                }
+                if (replica.partition() == ClusterLayout.METADATA_PARTITION) {
+                    problems.add("node %d, metadata group: %s".formatted(node.id(), replica.problem()));
+                } else {
                     partitionsByProblem
                             .computeIfAbsent(replica.problem(), problem -> new TreeSet<>())
                             .add(replica.partition());
@@ -58,8 +66,7 @@ final class StatusMerger {
     }
 
     ClusterStatus createStatus() {
-        List<ClusterStatus.Partition> partitions = IntStream.range(
-                        0, cluster.getLayout().getPartitionCount())
+        List<ClusterStatus.Partition> partitions = IntStream.range(0, layout.getPartitionCount())
                 .mapToObj(this::describePartition)
                 .toList();
         List<Integer> unowned = partitions.stream()
@@ -72,8 +79,15 @@ final class StatusMerger {
         return new ClusterStatus(
                 cluster.getClusterId(),
                 cluster.getSchema().version(),
+                layout.getVersion(),
                 List.copyOf(nodes),
                 partitions,
+                describePartition(ClusterLayout.METADATA_PARTITION),
+                listMoves(),
+                nodes.stream()
+                        .mapToLong(node -> node.counters().getOrDefault("planned_move_count", 0L))
+                        .max()
+                        .orElse(0),
                 List.copyOf(problems));
     }
 
@@ -90,7 +104,28 @@ final class StatusMerger {
         return new ClusterStatus.Partition(partition, ownerNodeId, epoch, replicas);
     }
 
-    private static ClusterStatus.Node describeNode(NodeAddress node, boolean reachable, Map<String, Long> counters) {
-        return new ClusterStatus.Node(node.id(), node.zone(), node.host() + ":" + node.port(), reachable, counters);
+    private List<ClusterStatus.Move> listMoves() {
+        List<ClusterStatus.Move> moves = new ArrayList<>();
+        layout.streamGroups().forEach(partition -> {
+            for (int zoneIndex = 0; zoneIndex < ClusterLayout.ZONE_COUNT; zoneIndex++) {
+                int fromNodeId = layout.getReplicas(partition).get(zoneIndex).id();
+                int toNodeId =
+                        layout.getTargetReplicas(partition).get(zoneIndex).id();
+                if (fromNodeId != toNodeId) {
+                    moves.add(new ClusterStatus.Move(partition, fromNodeId, toNodeId));
+                }
+            }
+        });
+        return List.copyOf(moves);
+    }
+
+    private ClusterStatus.Node describeNode(NodeAddress node, boolean reachable, Map<String, Long> counters) {
+        return new ClusterStatus.Node(
+                node.id(),
+                node.zone(),
+                node.host() + ":" + node.port(),
+                layout.getNodeState(node.id()),
+                reachable,
+                counters);
     }
 }

@@ -7,6 +7,8 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -202,11 +204,30 @@ public final class VelocityClient implements AutoCloseable {
         return startCall(timeout, call -> BackupCalls.runStep(call, ticket, step, nodeIdByPartition));
     }
 
+    /** Returns a recent version of the cluster's metadata, also while the metadata group has no leader. */
+    public CompletableFuture<MetadataState> getMetadataAsync() {
+        return startCall(null, MetadataCalls::readMetadata);
+    }
+
+    public MetadataState getMetadata() {
+        return waitFor(this::getMetadataAsync);
+    }
+
+    /** Returns the metadata after {@code command}, once that is committed; a dry run changes nothing. */
+    public CompletableFuture<MetadataState> submitMetadataCommandAsync(MetadataCommand command, boolean isDryRun) {
+        return startCall(null, call -> MetadataCalls.submitCommand(call, command, isDryRun));
+    }
+
+    public MetadataState submitMetadataCommand(MetadataCommand command, boolean isDryRun) {
+        return waitFor(() -> submitMetadataCommandAsync(command, isDryRun));
+    }
+
     /** Returns whether a node has answered, after which {@link #getLayout} and {@link #getSchema} never block. */
     public boolean isClusterKnown() {
         return submitter.getMetadata() != null;
     }
 
+    /** Returns the newest cluster map that a node has announced. */
     public ClusterLayout getLayout() {
         return waitForCluster(null).getLayout();
     }

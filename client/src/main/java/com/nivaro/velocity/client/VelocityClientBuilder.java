@@ -107,7 +107,8 @@ public final class VelocityClientBuilder {
         }
     }
 
-    private static InetSocketAddress parseAddress(String address) {
+    /** Parses {@code host:port}, without resolving the host. */
+    public static InetSocketAddress parseAddress(String address) {
         int colonIndex = address.lastIndexOf(':');
         String portText = address.substring(colonIndex + 1);
         int port = portText.matches("[0-9]{1,5}") ? Integer.parseInt(portText) : 0;

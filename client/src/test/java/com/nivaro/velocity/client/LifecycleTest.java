@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PackedText;
@@ -159,7 +160,8 @@ class LifecycleTest extends FakeClusterFixture {
         requests.clear();
         client.acceptDataLoss(3);
         assertThat(requests)
-                .hasSize(FakeCluster.PARTITION_COUNT)
+                .hasSize(FakeCluster.PARTITION_COUNT + 1)
+                .anyMatch(request -> request.partition() == ClusterLayout.METADATA_PARTITION)
                 .allMatch(request -> request.type() == FrameType.ACCEPT_DATA_LOSS && request.nodeId() == 3);
         assertFailure(client.acceptDataLossAsync(4), ErrorCode.INVALID_INPUT, "id=4");
     }

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -79,6 +80,10 @@ public final class Shard implements AutoCloseable {
         Request request = new Request(session, requestId, getInputNanos() + timeoutMillis * 1_000_000);
         requestCount++;
         try {
+            if (partition == ClusterLayout.METADATA_PARTITION) {
+                host.receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), frame);
+                return;
+            }
             switch (type) {
                 case APPEND, BIND, DECIDE, ACCEPT_RESTORE ->
                     getReplica(partition).receiveWrite(type, request, frame);
@@ -92,7 +97,10 @@ public final class Shard implements AutoCloseable {
                     getReplica(partition).getRaft().acceptDataLoss();
                     request.answerEmpty();
                 }
-                case HELLO, WELCOME, OWNER_CHANGED, RESPONSE ->
+                case METADATA_COMMAND, READ_METADATA ->
+                    throw new MalformedDataException(
+                            "%s needs partition=%d".formatted(type, ClusterLayout.METADATA_PARTITION));
+                case HELLO, WELCOME, OWNER_CHANGED, LAYOUT_CHANGED, RESPONSE ->
                     throw new MalformedDataException("frame type %s is not a request".formatted(type));
             }
         } catch (VelocityException exception) {
@@ -257,7 +265,11 @@ public final class Shard implements AutoCloseable {
         }
         host.addCounters(counters);
         return new ShardStatus(
-                replicas.stream().map(replica -> replica.getStatus(nowNanos)).toList(), counters);
+                Stream.concat(
+                                replicas.stream().map(replica -> replica.getStatus(nowNanos)),
+                                host.getMetadataReplicas().stream())
+                        .toList(),
+                counters);
     }
 
     /** Frees the partitions' memory. No checkpoint may still be reading it. */

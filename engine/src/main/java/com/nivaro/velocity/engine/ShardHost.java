@@ -1,7 +1,13 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -36,4 +42,15 @@ public interface ShardHost {
     void onOwnerChanged(PartitionOwner owner);
 
     void addCounters(Map<String, Long> counters);
+
+    /** Answers a request for the metadata group, now or later, or throws {@link VelocityException}. */
+    default void receiveMetadataRequest(
+            ClientSession session, FrameType type, long requestId, long deadlineNanos, ByteReader body) {
+        throw new VelocityException(ErrorCode.WRONG_SHARD, "this host has no metadata group");
+    }
+
+    /** Returns the node's replica of the metadata group, if there is one and this shard's status should list it. */
+    default List<ShardStatus.Replica> getMetadataReplicas() {
+        return List.of();
+    }
 }

@@ -41,7 +41,7 @@ public final class ResponseTarget implements FuzzTarget {
                 answer -> DecisionCalls.readOutcome(cluster, stream, false, answer, 0),
                 answer -> ErrorCode.fromWireCode(answer.readByte()) + answer.readString(),
                 answer -> {
-                    StatusMerger merger = new StatusMerger(cluster);
+                    StatusMerger merger = new StatusMerger(cluster, cluster.getLayout());
                     merger.addNode(Inputs.LAYOUT.getNode(1), List.of(ShardStatus.read(answer)));
                     return merger.createStatus();
                 },

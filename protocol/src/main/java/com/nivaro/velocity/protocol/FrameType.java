@@ -21,6 +21,10 @@ public enum FrameType {
     CHECKPOINT(32),
     ACCEPT_DATA_LOSS(33),
 
+    METADATA_COMMAND(45),
+    READ_METADATA(46),
+    LAYOUT_CHANGED(47),
+
     BACKUP_STEP(75),
     ACCEPT_RESTORE(76);
 

@@ -10,6 +10,8 @@ public record Hello(Role role, int shardIndex) {
     public enum Role {
         CLIENT('C'),
         PEER('P'),
+        /** A node that starts asks for the cluster's metadata, which follows in the answer. */
+        METADATA_COPY('M'),
         CHECKPOINT_TRANSFER('T');
 
         private final char code;

@@ -1,7 +1,5 @@
 package com.nivaro.velocity.server;
 
-import com.nivaro.velocity.engine.RecoveredPartition;
-import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.FrameType;
@@ -11,7 +9,10 @@ import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.http.HttpGateway;
+import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.network.Acceptor;
+import com.nivaro.velocity.server.network.ClusterView;
+import com.nivaro.velocity.server.network.MetadataThread;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.PeerAddresses;
@@ -19,9 +20,9 @@ import com.nivaro.velocity.server.network.PeerMonitor;
 import com.nivaro.velocity.server.network.ShardThread;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
+import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
-import com.nivaro.velocity.server.storage.ReplicaStorage;
 import com.nivaro.velocity.server.storage.StorageThreads;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
@@ -41,7 +42,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -118,35 +118,48 @@ public final class Node implements AutoCloseable {
         NodeTls tls = config.tlsFiles() == null ? null : register(new NodeTls(config.tlsFiles(), self.host()));
         NodeIdentity identity = NodeIdentity.fromConfig(config);
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
+        byte[] fingerprint = identity.computeClusterFingerprint();
+        MetadataSnapshot snapshot = new MetadataBootstrap(config, fingerprint, tls).loadSnapshot(directory);
+        ClusterView view = new ClusterView(snapshot.state(), config.layout().getNodes());
         long blockCacheBytes = Math.max(
                 CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
         CheckpointStorage storage = register(new CheckpointStorage(
                 directory.getStateDirectory(), CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes)));
-        Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, storage);
-        WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints));
+        Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(
+                config, storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
+        WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, snapshot));
 
         NodeSecurity security = register(new NodeSecurity(config.security(), config.nodeId()));
         NetworkContext context = new NetworkContext(
                 config,
-                new NodeHello(config, identity.computeClusterFingerprint()),
-                new PeerAddresses(config.layout().getNodes()),
+                view,
+                new NodeHello(config, fingerprint, view),
+                new PeerAddresses(view),
                 security,
                 new PeerMonitor(),
                 tls);
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
         ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context, storage);
+        MetadataThread metadata =
+                new MetadataThread(context, log, new MetadataFile(directory.getMetadataFile()), shards);
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
-            shards.add(new ShardThread(shardIndex, context, log, monitor));
+            shards.add(new ShardThread(shardIndex, context, log, monitor, metadata));
         }
         register(() -> shards.forEach(ShardThread::closeShard));
         StorageThreads threads =
-                register(new StorageThreads(config.getPartitions().size(), config.shardCount()));
+                register(new StorageThreads(view.getLayout().getPartitionCount(), config.shardCount()));
         CheckpointTransfers transfers = new CheckpointTransfers(context, checkpoints.partitions(), threads);
         register(() -> shards.forEach(ShardThread::stopThread));
-        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
-            buildShard(shardIndex, checkpoints, log, threads, transfers);
-        }
-        register(new Acceptor(context, shards, transfers::serveTransfer)).startListening();
+        ReplicaManager replicas = register(new ReplicaManager(
+                context, new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers), shards));
+        replicas.buildShards();
+        register(metadata).startThread(snapshot, layout -> {
+            scheduler.execute(context.addresses()::resolveAddresses);
+            replicas.applyLayout(layout);
+        });
+        repeatTask(scheduler, replicas::requestUpdate, SLOW_TASK_INTERVAL);
+        register(new Acceptor(context, shards, metadata, transfers::serveTransfer))
+                .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
         register(startGateway(self, tls, security));
@@ -171,28 +184,6 @@ public final class Node implements AutoCloseable {
                         host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host,
                         config.listenAddress().getPort()));
         return HttpGateway.start(config.httpAddress(), localServer, self.zone(), tls, security, this::isServing);
-    }
-
-    private void buildShard(
-            int shardIndex,
-            Checkpoints checkpoints,
-            WriteAheadLog log,
-            StorageThreads threads,
-            CheckpointTransfers transfers) {
-        ShardThread shard = shards.get(shardIndex);
-        List<RecoveredPartition> partitions = new ArrayList<>();
-        for (int partition : config.layout().getPartitions(config.nodeId(), shardIndex, shards.size())) {
-            ReplicaStorage storage = new ReplicaStorage(
-                    Objects.requireNonNull(checkpoints.partitions().get(partition)),
-                    shard.getLog().openPartition(partition),
-                    threads,
-                    transfers,
-                    shard::executeTask);
-            RestoredCheckpoint state =
-                    Objects.requireNonNull(checkpoints.states().get(partition));
-            partitions.add(new RecoveredPartition(partition, state, log.takeRecoveredLog(partition), storage));
-        }
-        shard.buildShard(partitions, shards);
     }
 
     private ScheduledExecutorService startPeriodicTasks(

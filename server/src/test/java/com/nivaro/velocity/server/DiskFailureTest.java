@@ -123,7 +123,7 @@ public final class DiskFailureTest {
                         new byte[] {1}));
             }
             Checkpoints checkpoints =
-                    NodeRecovery.restoreCheckpoints(NodeConfig.load(cluster.getConfigFile(1)), storage);
+                    NodeRecovery.restoreCheckpoints(NodeConfig.load(cluster.getConfigFile(1)), storage, List.of(0));
             checkpoints.states().values().forEach(restored -> restored.state().close());
             assertThat(checkpoints.partitions().get(0).store().wasDamaged()).isTrue();
             assertThat(checkpoints.states().get(0).point()).isEqualTo(LogPoint.EMPTY);

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -34,10 +35,11 @@ public final class InProcessCluster implements AutoCloseable {
     private static final int MIN_PORT = 20_000;
 
     private static final int MAX_PORT = 32_000;
+    private static final int MAX_NODE_ID = 6;
 
     private final Path directory;
     private final UUID clusterId;
-    private final List<Integer> ports = findFreePorts(2 * NODE_IDS.size());
+    private final List<Integer> ports = findFreePorts(2 * MAX_NODE_ID);
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
 
     /** Writes the configuration files, but starts no node. {@code extraSettings} is appended to each file. */
@@ -91,11 +93,28 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public int getHttpPort(int nodeId) {
-        return ports.get(NODE_IDS.size() + nodeId - 1);
+        return ports.get(MAX_NODE_ID + nodeId - 1);
     }
 
     public Path getConfigFile(int nodeId) {
         return directory.resolve("node-%d.yaml".formatted(nodeId));
+    }
+
+    /** Writes the configuration of a node from 4 to 6, which names the first three, and returns its address. */
+    public NodeAddress configureJoiningNode(int nodeId) throws IOException {
+        NodeAddress node =
+                new NodeAddress(nodeId, List.of("a", "b", "c").get((nodeId - 1) % 3), "127.0.0.1", getPort(nodeId));
+        Files.writeString(
+                getConfigFile(nodeId),
+                Files.readString(getConfigFile(1))
+                        .replace("node_id: 1", "node_id: " + nodeId)
+                        .replace("data-1", "data-" + nodeId)
+                        .replace(":" + getHttpPort(1), ":" + getHttpPort(nodeId))
+                        .replace(
+                                "nodes:\n",
+                                "join: true\nnodes:\n  - {id: %d, zone: %s, address: \"127.0.0.1:%d\"}\n"
+                                        .formatted(nodeId, node.zone(), node.port())));
+        return node;
     }
 
     public void startNode(int nodeId) throws IOException {
@@ -147,7 +166,7 @@ public final class InProcessCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         stopAllNodes();
-        for (int nodeId : NODE_IDS) {
+        for (int nodeId = 1; nodeId <= MAX_NODE_ID; nodeId++) {
             deleteMarker(nodeId);
         }
     }

@@ -55,8 +55,9 @@ public final class HelloTarget implements FuzzTarget {
     private void decodeFrame(byte[] bytes) {
         ByteReader frame = new ByteReader(bytes);
         if (FrameType.read(frame) == FrameType.HELLO) {
-            assertThat(Hello.read(frame).shardIndex()).isNotNegative();
-            assertThat(receiver.verifySender(frame)).isIn(2, 3);
+            Hello hello = Hello.read(frame);
+            assertThat(hello.shardIndex()).isNotNegative();
+            assertThat(receiver.verifySender(hello.role(), frame)).isIn(2, 3);
         } else {
             NodeHello.requireAcceptance(new ByteReader(bytes));
         }

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,6 +57,10 @@ public final class DataDirectory implements AutoCloseable {
         return path.resolve("wal");
     }
 
+    public Path getMetadataFile() {
+        return path.resolve("metadata");
+    }
+
     public Path getStateDirectory() {
         return path.resolve("state");
     }
@@ -91,16 +94,9 @@ public final class DataDirectory implements AutoCloseable {
                             .formatted(path));
         }
         for (Path file : invalidFiles) {
-            writeAtomically(file, identity.encode());
+            ChecksummedFile.replaceFile(file, identity.encode());
+            DirectFiles.syncPath(path.resolve(".."));
         }
-    }
-
-    private void writeAtomically(Path file, byte[] content) throws IOException {
-        Path temporary = Files.write(path.resolve("identity.tmp"), content);
-        DirectFiles.syncPath(temporary);
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-        DirectFiles.syncPath(path);
-        DirectFiles.syncPath(path.resolve(".."));
     }
 
     private static ConfigException createInUseError(Path path) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.config;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.storage.wal.WalOptions;
 import com.sun.management.OperatingSystemMXBean;
@@ -18,9 +19,15 @@ import org.snakeyaml.engine.v2.api.Load;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
 
-/** The settings of one node, as {@code docs/configuration.md} describes them. */
+/**
+ * The settings of one node, as {@code docs/configuration.md} describes them.
+ *
+ * @param layout the map of a new cluster with the configured nodes; the one in effect is in the node's metadata
+ * @param joins whether the node must get its first map from another node
+ */
 public record NodeConfig(
         ClusterLayout layout,
+        boolean joins,
         int nodeId,
         Path dataDirectory,
         Schema schema,
@@ -44,6 +51,7 @@ public record NodeConfig(
             "schema",
             "partition_count",
             "nodes",
+            "join",
             "listen_address",
             "http_address",
             "tls",
@@ -75,6 +83,7 @@ public record NodeConfig(
         String schemaText = readText(schemaFile);
         return new NodeConfig(
                 layout,
+                root.hasKey("join") && root.getBoolean("join"),
                 nodeId,
                 file.toAbsolutePath().resolveSibling(root.getString("data_directory")),
                 Schema.parse(schemaText, schemaFile.toString()),
@@ -97,7 +106,12 @@ public record NodeConfig(
                 root.hasKey("clock_offset") ? root.getDurationMillis("clock_offset") : 0);
     }
 
-    /** Returns every partition that has a replica on this node. */
+    /** Returns the metadata of a new cluster. */
+    public MetadataState createInitialMetadata() {
+        return MetadataState.createInitial(layout, schemaText);
+    }
+
+    /** Returns the partitions that a new cluster puts on this node. */
     public List<Integer> getPartitions() {
         return layout.getPartitions(nodeId, 0, 1);
     }

@@ -2,13 +2,9 @@ package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.LittleEndian;
-import com.nivaro.velocity.raft.Member;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.List;
 import java.util.UUID;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,20 +17,17 @@ public record NodeIdentity(
         UUID clusterId,
         int nodeId,
         int partitionCount,
-        List<Member> members,
+
         long secretFingerprint,
         long schemaFingerprint,
         String schemaText) {
-    private static final int FORMAT_VERSION = 2;
+    private static final int FORMAT_VERSION = 3;
 
     public static NodeIdentity fromConfig(NodeConfig config) {
         return new NodeIdentity(
                 config.layout().getClusterId(),
                 config.nodeId(),
                 config.layout().getPartitionCount(),
-                config.layout().getNodes().stream()
-                        .map(node -> new Member(node.id(), node.zone()))
-                        .toList(),
                 config.security().getSecretFingerprint(),
                 config.schema().getFingerprint(),
                 config.schemaText());
@@ -53,11 +46,10 @@ public record NodeIdentity(
 
     /** Returns null if the checksum is wrong. */
     static @Nullable NodeIdentity decode(byte[] bytes) {
-        int contentLength = bytes.length - Integer.BYTES;
-        if (contentLength <= 0 || LittleEndian.getInt(bytes, contentLength) != computeChecksum(bytes, contentLength)) {
+        ByteReader reader = ChecksummedFile.verifyContent(bytes);
+        if (reader == null) {
             return null;
         }
-        ByteReader reader = new ByteReader(bytes, 0, contentLength);
         int version = reader.readVarInt();
         if (version != FORMAT_VERSION) {
             throw new ConfigException("the data directory has format version %d, but this release reads version %d"
@@ -68,7 +60,6 @@ public record NodeIdentity(
                 new UUID(reader.readLong(), reader.readLong()),
                 nodeId,
                 reader.readVarInt(),
-                reader.readList(member -> new Member(member.readVarInt(), member.readString())),
                 reader.readLong(),
                 reader.readLong(),
                 reader.readString());
@@ -77,8 +68,7 @@ public record NodeIdentity(
     byte[] encode() {
         ByteWriter writer = new ByteWriter().writeVarLong(FORMAT_VERSION).writeVarLong(nodeId);
         writeClusterSettings(writer).writeString(schemaText);
-        return writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()))
-                .toByteArray();
+        return ChecksummedFile.appendChecksum(writer);
     }
 
     /** Describes the first setting in which {@code configured} differs from this stored identity, or returns null. */
@@ -93,9 +83,7 @@ public record NodeIdentity(
         if (partitionCount != configured.partitionCount) {
             return describeDifference("partition_count", partitionCount, configured.partitionCount);
         }
-        if (!members.equals(configured.members)) {
-            return describeDifference("nodes", members, configured.members);
-        }
+
         if (schemaFingerprint != configured.schemaFingerprint) {
             return "was created with another schema, whose text is in its identity file";
         }
@@ -109,20 +97,11 @@ public record NodeIdentity(
         return writer.writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeVarLong(partitionCount)
-                .writeList(
-                        members,
-                        (member, out) -> out.writeVarLong(member.nodeId()).writeString(member.zone()))
                 .writeLong(secretFingerprint)
                 .writeLong(schemaFingerprint);
     }
 
     private static String describeDifference(String key, Object stored, Object configured) {
         return "was created with %s=%s, but the configuration has %s=%s".formatted(key, stored, key, configured);
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 }

@@ -91,6 +91,10 @@ public final class ResultJson {
             case ClusterStatus status -> writeStatus(json, status);
             case ClusterStatus.Node node -> writeNode(json, node);
             case ClusterStatus.Partition partition -> writePartition(json, partition);
+            case ClusterStatus.Move move ->
+                json.writeNumberProperty("partition", move.partition())
+                        .writeNumberProperty("from_node_id", move.fromNodeId())
+                        .writeNumberProperty("to_node_id", move.toNodeId());
             case ClusterStatus.Replica replica -> writeReplica(json, replica);
             default -> throw new IllegalArgumentException("%s has no JSON form".formatted(value.getClass()));
         }
@@ -192,16 +196,20 @@ public final class ResultJson {
     private static void writeStatus(JsonGenerator json, ClusterStatus status) {
         json.writeStringProperty("cluster_id", status.clusterId().toString())
                 .writeBooleanProperty("healthy", status.isHealthy())
-                .writeNumberProperty("schema_version", status.schemaVersion());
+                .writeNumberProperty("schema_version", status.schemaVersion())
+                .writeNumberProperty("layout_version", status.layoutVersion());
         writeMember(json, "problems", status.problems());
         writeMember(json, "nodes", status.nodes());
         writeMember(json, "partitions", status.partitions());
+        writeMember(json, "metadata_group", status.metadataGroup());
+        writeMember(json, "moves", status.moves()).writeNumberProperty("planned_move_count", status.plannedMoveCount());
     }
 
     private static void writeNode(JsonGenerator json, ClusterStatus.Node node) {
         json.writeNumberProperty("id", node.id())
                 .writeStringProperty("zone", node.zone())
                 .writeStringProperty("address", node.address())
+                .writeStringProperty("state", node.state().getExternalName())
                 .writeBooleanProperty("reachable", node.reachable());
         writeMember(json, "counters", node.counters());
     }

@@ -13,9 +13,11 @@ import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -53,6 +55,7 @@ public final class Acceptor implements AutoCloseable {
 
     private final NetworkContext context;
     private final List<ShardThread> shards;
+    private final MetadataThread metadata;
     private final Consumer<ChannelStreams> transferHandler;
     private final EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"));
     private final int maxClientCount = computeMaxClientCount();
@@ -65,9 +68,14 @@ public final class Acceptor implements AutoCloseable {
     private long nextRefusalLogNanos = System.nanoTime();
 
     /** {@code transferHandler} must not block, and closes the streams when it is done. */
-    public Acceptor(NetworkContext context, List<ShardThread> shards, Consumer<ChannelStreams> transferHandler) {
+    public Acceptor(
+            NetworkContext context,
+            List<ShardThread> shards,
+            MetadataThread metadata,
+            Consumer<ChannelStreams> transferHandler) {
         this.context = context;
         this.shards = shards;
+        this.metadata = metadata;
         this.transferHandler = transferHandler;
     }
 
@@ -177,13 +185,22 @@ public final class Acceptor implements AutoCloseable {
                     releaseChannel(CLIENT_READS_PER_ITERATION, () -> shard.adoptClient(channel, frames, caller));
                 }
                 case PEER -> {
-                    int nodeId = authenticateNode(rest);
+                    int nodeId = authenticateNode(hello, rest);
                     releaseChannel(
                             PEER_READS_PER_ITERATION,
-                            () -> shard.adoptPeer(channel, frames, nodeId, hello.shardIndex()));
+                            hello.shardIndex() == MetadataThread.SHARD_INDEX
+                                    ? () -> metadata.adoptPeer(channel, frames, nodeId)
+                                    : () -> shard.adoptPeer(channel, frames, nodeId, hello.shardIndex()));
+                }
+                case METADATA_COPY -> {
+                    authenticateNode(hello, rest);
+                    ByteWriter answer = new ByteWriter();
+                    MetadataRequests.writeAnswer(answer, 0, context.view()::writeState);
+                    channel.writeAndFlush(Unpooled.wrappedBuffer(answer.toByteArray()))
+                            .addListener(ChannelFutureListener.CLOSE);
                 }
                 case CHECKPOINT_TRANSFER -> {
-                    authenticateNode(rest);
+                    authenticateNode(hello, rest);
                     ChannelStreams streams = new ChannelStreams(channel, frames.takeRemainingBytes());
                     channel.pipeline().replace(this, null, streams.createHandler());
                     Sockets.sendBuffer(channel, NodeHello.createAcceptance());
@@ -192,11 +209,10 @@ public final class Acceptor implements AutoCloseable {
             }
         }
 
-        private int authenticateNode(ByteReader rest) {
-            int nodeId = context.hello().verifySender(rest);
+        private int authenticateNode(Hello hello, ByteReader rest) {
+            int nodeId = context.hello().verifySender(hello.role(), rest);
             if (context.tls() != null) {
-                NodeTls.requireNodeCertificate(
-                        channel, context.config().layout().getNode(nodeId));
+                NodeTls.requireNodeCertificate(channel, context.view().getKnownNode(nodeId));
             }
             return nodeId;
         }

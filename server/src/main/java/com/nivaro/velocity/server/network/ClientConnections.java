@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.Welcome;
@@ -14,6 +15,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,10 +31,12 @@ final class ClientConnections {
     private final NetworkContext context;
     private final Set<ClientConnection> connections = new HashSet<>();
     private final List<ClientConnection> dirtyConnections = new ArrayList<>();
+    private ClusterLayout layout;
     private long bufferBytes;
 
     ClientConnections(NetworkContext context) {
         this.context = context;
+        layout = context.getLayout();
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
@@ -51,7 +55,7 @@ final class ClientConnections {
         new Welcome(
                         config.nodeId(),
                         config.shardCount(),
-                        config.layout(),
+                        layout,
                         config.schema().getDescriptor(),
                         shard.getOwners(),
                         context.security()
@@ -99,11 +103,21 @@ final class ClientConnections {
     }
 
     void announceOwner(PartitionOwner owner) {
+        sendToAllClients(FrameType.OWNER_CHANGED, owner::write);
+    }
+
+    void announceLayout(ClusterLayout newLayout) {
+        layout = newLayout;
+        sendToAllClients(FrameType.LAYOUT_CHANGED, writer -> layout.write(writer.writeVarLong(layout.getVersion())));
+    }
+
+    private void sendToAllClients(FrameType type, Consumer<ByteWriter> bodyEncoder) {
+        ByteWriter frame = new ByteWriter();
+        int prefixOffset = type.beginFrame(frame);
+        bodyEncoder.accept(frame);
+        frame.endLengthPrefix(prefixOffset);
         for (ClientConnection connection : connections) {
-            ByteWriter writer = connection.getResponseBuffer();
-            int prefixOffset = FrameType.OWNER_CHANGED.beginFrame(writer);
-            owner.write(writer);
-            writer.endLengthPrefix(prefixOffset);
+            connection.getResponseBuffer().writeBytes(frame.getArray(), 0, frame.getSize());
         }
     }
 

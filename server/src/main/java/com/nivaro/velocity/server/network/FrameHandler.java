@@ -8,6 +8,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,6 +26,20 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         this.channel = channel;
         this.frames = frames;
         this.maxFrameBytes = maxFrameBytes;
+    }
+
+    /** Moves a channel that has been deregistered from its previous loop to {@code loop}, and starts to read it. */
+    static void adoptChannel(EventLoop loop, Channel channel, Supplier<FrameHandler> handlerFactory) {
+        loop.register(channel).addListener(registration -> {
+            if (registration.isSuccess() && channel.isActive()) {
+                FatalErrors.runOrHalt(() -> {
+                    FrameHandler handler = handlerFactory.get();
+                    channel.pipeline().addLast(handler);
+                    channel.config().setAutoRead(true);
+                    handler.receiveBufferedFrames();
+                });
+            }
+        });
     }
 
     abstract void receiveFrame(ByteReader frame);

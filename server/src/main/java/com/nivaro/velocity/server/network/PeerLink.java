@@ -51,6 +51,7 @@ final class PeerLink {
     private final ByteWriter buffer = new ByteWriter();
     private @Nullable Channel channel;
     private boolean accepted;
+    private boolean closed;
     private String lastRejection = "";
 
     /** When to connect again, or to abandon a handshake. */
@@ -108,6 +109,14 @@ final class PeerLink {
         return deadlineNanos;
     }
 
+    /** Ends the link for good; {@link #flushLink} is not called again. */
+    void closeLink() {
+        closed = true;
+        if (channel != null) {
+            channel.close();
+        }
+    }
+
     private void startAttempt(long startNanos) {
         InetSocketAddress address = context.addresses().findAddress(nodeId);
         if (address != null) {
@@ -123,7 +132,7 @@ final class PeerLink {
             if (channel == null && nowNanos - startNanos < ATTEMPT_INTERVAL_NANOS) {
                 deadlineNanos = Math.min(deadlineNanos, nowNanos + RETRY_DELAY_NANOS);
             }
-        } else if (channel != null) {
+        } else if (channel != null || closed) {
             attempt.channel().close();
         } else {
             startHandshake(attempt.channel(), (int) TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos));
@@ -145,8 +154,7 @@ final class PeerLink {
             return;
         }
         deadlineNanos = Long.MAX_VALUE;
-        OutgoingHandshake.secureChannel(
-                        connected, tls, context.config().layout().getNode(nodeId))
+        OutgoingHandshake.secureChannel(connected, tls, context.view().getKnownNode(nodeId))
                 .addListener(handshake -> {
                     if (handshake.isSuccess()) {
                         sendHello(connected);

@@ -1,14 +1,19 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.client.PacedEventLoop;
+import com.nivaro.velocity.engine.ClientSession;
 import com.nivaro.velocity.engine.EngineOptions;
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardConfig;
 import com.nivaro.velocity.engine.ShardHost;
+import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.raft.RaftOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.security.Caller;
@@ -18,7 +23,6 @@ import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +30,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,8 +61,9 @@ public final class ShardThread implements ShardHost {
     private final ShardMailbox mailbox;
     private final ClientConnections clients;
     private final Map<PeerShard, Channel> incomingPeerChannels = new HashMap<>();
-    private final int[] nodeIds;
-    private final PeerLink[] links;
+    private final PeerLinks links;
+    private final MetadataThread metadata;
+    private final MetadataRequests metadataRequests;
     private final ByteWriter[] shardBuffers;
     private List<ShardThread> allShards = List.of();
     private @Nullable Shard shard;
@@ -65,26 +71,31 @@ public final class ShardThread implements ShardHost {
     private long nextHousekeepingNanos = System.nanoTime();
     private long nextCheckpointRequestNanos = nextHousekeepingNanos;
     private long iterationCount;
+    private volatile List<ReplicaReport> replicaReports = List.of();
     private volatile long servingUntilNanos = nextHousekeepingNanos;
 
-    public ShardThread(int shardIndex, NetworkContext context, WriteAheadLog wal, NodeResources resources) {
+    public ShardThread(
+            int shardIndex,
+            NetworkContext context,
+            WriteAheadLog wal,
+            NodeResources resources,
+            MetadataThread metadata) {
         this.shardIndex = shardIndex;
         this.context = context;
         this.resources = resources;
         NodeConfig config = context.config();
+        LongSupplier iteration = this::runIteration;
         loop = new PacedEventLoop(
-                new DefaultThreadFactory("shard-" + shardIndex), MAX_WRITES_PER_SECOND, this::runIterationOrHalt);
+                new DefaultThreadFactory("shard-" + shardIndex),
+                MAX_WRITES_PER_SECOND,
+                () -> FatalErrors.computeOrHalt(iteration));
         // The empty task only wakes the loop, which reads the durable sequence in every iteration.
         log = wal.openShard(this::executeTask, () -> offerTask(() -> {}));
         mailbox = new ShardMailbox(this::executeTask, frame -> getShard().receivePeerFrame(frame));
         clients = new ClientConnections(context);
-        nodeIds = config.layout().getNodes().stream()
-                .mapToInt(NodeAddress::id)
-                .filter(nodeId -> nodeId != config.nodeId())
-                .toArray();
-        links = Arrays.stream(nodeIds)
-                .mapToObj(nodeId -> new PeerLink(nodeId, shardIndex, context, loop, () -> reportDisconnection(nodeId)))
-                .toArray(PeerLink[]::new);
+        links = new PeerLinks(shardIndex, context, loop, this::reportDisconnection);
+        this.metadata = metadata;
+        metadataRequests = new MetadataRequests(context.view(), metadata, this::executeTask);
         shardBuffers =
                 Stream.generate(ByteWriter::new).limit(config.shardCount()).toArray(ByteWriter[]::new);
     }
@@ -98,7 +109,7 @@ public final class ShardThread implements ShardHost {
         NodeConfig config = context.config();
         allShards = shards;
         ShardConfig shardConfig = new ShardConfig(
-                config.layout(),
+                context.getLayout(),
                 config.nodeId(),
                 shardIndex,
                 config.shardCount(),
@@ -117,6 +128,25 @@ public final class ShardThread implements ShardHost {
         offerTask(() -> FatalErrors.runOrHalt(task));
     }
 
+    /** Passes a durable map to the shard, its links and its clients. */
+    public void updateLayout(ClusterLayout layout) {
+        executeTask(() -> {
+            links.updateNodes(layout);
+            getShard().updateLayout(layout);
+            clients.announceLayout(layout);
+        });
+    }
+
+    /** Starts the replica that {@code opener} returns on the shard's thread. */
+    public void addReplica(Supplier<RecoveredPartition> opener) {
+        executeTask(() -> getShard().addReplica(opener.get()));
+    }
+
+    /** Stops a replica and discards its log. {@code callback} runs once its files are unused. */
+    public void removeReplica(int partition, Runnable callback) {
+        executeTask(() -> getShard().removeReplica(partition, () -> log.deletePartition(partition, callback)));
+    }
+
     public boolean isServing() {
         return servingUntilNanos - System.nanoTime() > 0;
     }
@@ -130,6 +160,7 @@ public final class ShardThread implements ShardHost {
     public CompletableFuture<Boolean> handOverPartitions() {
         return CompletableFuture.supplyAsync(
                 () -> {
+                    metadata.beginShutdown();
                     getShard().beginShutdown();
                     return getShard().ownsPartitions();
                 },
@@ -160,7 +191,7 @@ public final class ShardThread implements ShardHost {
 
     @Override
     public ByteWriter getPeerBuffer(int nodeId) {
-        return getLink(nodeId).getBuffer();
+        return links.getBuffer(nodeId);
     }
 
     @Override
@@ -170,7 +201,7 @@ public final class ShardThread implements ShardHost {
 
     @Override
     public boolean isWritable(int nodeId) {
-        return getLink(nodeId).isWritable();
+        return links.isWritable(nodeId);
     }
 
     @Override
@@ -198,15 +229,32 @@ public final class ShardThread implements ShardHost {
         counters.put("loop_iteration_count", iterationCount);
         if (shardIndex == 0) {
             resources.addCounters(counters);
+            counters.put("planned_move_count", (long)
+                    context.view().getState().plan().size());
         }
     }
 
+    @Override
+    public void receiveMetadataRequest(
+            ClientSession session, FrameType type, long requestId, long deadlineNanos, ByteReader body) {
+        metadataRequests.receiveRequest(session, type, requestId, deadlineNanos, body);
+    }
+
+    @Override
+    public List<ShardStatus.Replica> getMetadataReplicas() {
+        return shardIndex == 0 ? metadata.getReplicaStatuses() : List.of();
+    }
+
+    List<ReplicaReport> getReplicaReports() {
+        return replicaReports;
+    }
+
     void adoptClient(Channel channel, FrameBuffer frames, Caller caller) {
-        adoptChannel(channel, () -> clients.addConnection(channel, frames, getShard(), caller));
+        FrameHandler.adoptChannel(loop, channel, () -> clients.addConnection(channel, frames, getShard(), caller));
     }
 
     void adoptPeer(Channel channel, FrameBuffer frames, int nodeId, int peerShardIndex) {
-        adoptChannel(channel, () -> {
+        FrameHandler.adoptChannel(loop, channel, () -> {
             // The peer has abandoned its previous connection, which a cut link may have hidden from this side.
             PeerShard peer = new PeerShard(nodeId, peerShardIndex);
             Channel previous = incomingPeerChannels.put(peer, channel);
@@ -218,29 +266,6 @@ public final class ShardThread implements ShardHost {
             return new PeerConnection(
                     channel, frames, getShard(), context.peerMonitor().getDetector(nodeId));
         });
-    }
-
-    /** Takes over a channel that has been deregistered from its previous loop. */
-    private void adoptChannel(Channel channel, Supplier<FrameHandler> handlerFactory) {
-        loop.register(channel).addListener(registration -> {
-            if (registration.isSuccess() && channel.isActive()) {
-                FatalErrors.runOrHalt(() -> {
-                    FrameHandler handler = handlerFactory.get();
-                    channel.pipeline().addLast(handler);
-                    channel.config().setAutoRead(true);
-                    handler.receiveBufferedFrames();
-                });
-            }
-        });
-    }
-
-    private long runIterationOrHalt() {
-        try {
-            return runIteration();
-        } catch (RuntimeException | Error failure) {
-            FatalErrors.haltProcess(Thread.currentThread(), failure);
-            throw failure;
-        }
     }
 
     private long runIteration() {
@@ -259,10 +284,7 @@ public final class ShardThread implements ShardHost {
         }
         long deadlineNanos = shard.poll();
         log.submitBatch();
-        for (PeerLink link : links) {
-            loop.recordWrites(link.getBuffer().isEmpty() ? 0 : 1);
-            deadlineNanos = Math.min(deadlineNanos, link.flushLink(nowNanos));
-        }
+        deadlineNanos = Math.min(deadlineNanos, links.flushLinks(nowNanos));
         loop.recordWrites(clients.flushResponses());
         for (int index = 0; index < shardBuffers.length; index++) {
             if (!shardBuffers[index].isEmpty()) {
@@ -276,6 +298,7 @@ public final class ShardThread implements ShardHost {
     private void runHousekeeping(Shard runningShard, long nowNanos) {
         nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
         servingUntilNanos = runningShard.isServing() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
+        replicaReports = runningShard.getReplicaReports();
         clients.maintainConnections(nowNanos);
         if (nowNanos >= nextCheckpointRequestNanos && log.getPinnedBytes() > resources.getPinnedLogLimitBytes()) {
             nextCheckpointRequestNanos = nowNanos + CHECKPOINT_REQUEST_INTERVAL_NANOS;
@@ -301,10 +324,6 @@ public final class ShardThread implements ShardHost {
         } catch (RejectedExecutionException exception) {
             LOGGER.debug("shard {} has stopped", shardIndex, exception);
         }
-    }
-
-    private PeerLink getLink(int nodeId) {
-        return links[Arrays.binarySearch(nodeIds, nodeId)];
     }
 
     private Shard getShard() {

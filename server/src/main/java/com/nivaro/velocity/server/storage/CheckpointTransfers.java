@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
+import com.nivaro.velocity.server.network.NodeSocket;
 import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class CheckpointTransfers {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointTransfers.class);
-    private static final int CONNECT_TIMEOUT_MILLIS = 3000;
 
     private final NetworkContext context;
     private final Map<Integer, StoredPartition> partitions;
@@ -53,24 +53,21 @@ public final class CheckpointTransfers {
             return false;
         }
         LOGGER.info("fetching a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
-        // Unlike a plain socket, one that is backed by a channel can be interrupted at shutdown.
+
         try (SocketChannel channel = SocketChannel.open()) {
-            Socket socket = channel.socket();
-            socket.connect(address, CONNECT_TIMEOUT_MILLIS);
-            socket.setSoTimeout(ChannelStreams.TIMEOUT_MILLIS);
-            socket.setTcpNoDelay(true);
-            if (context.tls() != null) {
-                socket = context.tls()
-                        .secureSocket(socket, context.config().layout().getNode(sourceNodeId));
-            }
+            Socket socket = NodeSocket.connectChannel(
+                    channel,
+                    address,
+                    context.view().getKnownNode(sourceNodeId),
+                    context.tls(),
+                    ChannelStreams.TIMEOUT_MILLIS);
             InputStream input = socket.getInputStream();
             OutputStream output = socket.getOutputStream();
             output.write(context.hello()
                     .createFrame(new Hello(Hello.Role.CHECKPOINT_TRANSFER, 0), sourceNodeId)
                     .writeInt(target.partition())
                     .toByteArray());
-            int answerLength = Math.clamp(readInt(input), 0, NodeHello.MAX_FRAME_BYTES);
-            NodeHello.requireAcceptance(new ByteReader(input.readNBytes(answerLength)));
+            NodeHello.requireAcceptance(NodeSocket.readFrame(input, NodeHello.MAX_FRAME_BYTES));
             boolean isInstalled = target.store().receiveCheckpoint(input, output, minimumIndex) != null;
             if (isInstalled) {
                 LOGGER.info("received a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);

@@ -1,7 +1,9 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
@@ -32,12 +34,15 @@ public final class NodeRecovery {
 
     private NodeRecovery() {}
 
-    public static Checkpoints restoreCheckpoints(NodeConfig config, CheckpointStorage storage) throws IOException {
+    /** Opens the stores of {@code partitions}, and deletes those of replicas that have moved away. */
+    public static Checkpoints restoreCheckpoints(NodeConfig config, CheckpointStorage storage, List<Integer> partitions)
+            throws IOException {
+        storage.deleteOtherPartitions(partitions);
         Checkpoints checkpoints = new Checkpoints(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
         List<Future<?>> tasks = new ArrayList<>();
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(), NodeThreads.createFactory("recovery"))) {
-            for (int partition : config.getPartitions()) {
+            for (int partition : partitions) {
                 tasks.add(pool.submit(() -> restorePartition(config, storage, partition, checkpoints)));
             }
         }
@@ -49,11 +54,18 @@ public final class NodeRecovery {
         return checkpoints;
     }
 
-    public static WriteAheadLog openLog(NodeConfig config, Path directory, Checkpoints checkpoints) throws IOException {
+    public static WriteAheadLog openLog(
+            NodeConfig config, Path directory, Checkpoints checkpoints, MetadataSnapshot metadata) throws IOException {
         Map<Integer, CheckpointPosition> positions = new HashMap<>();
         checkpoints
                 .partitions()
                 .forEach((partition, stored) -> positions.put(partition, stored.getCheckpointPosition()));
+        if (metadata.state().layout().hasReplica(ClusterLayout.METADATA_PARTITION, config.nodeId())) {
+            positions.put(
+                    ClusterLayout.METADATA_PARTITION,
+                    new CheckpointPosition(
+                            metadata.point().index(), metadata.point().epoch()));
+        }
         WalOptions options = new WalOptions(
                 directory,
                 MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()),
@@ -62,7 +74,8 @@ public final class NodeRecovery {
         return WriteAheadLog.open(options, positions, FatalErrors::haltProcess);
     }
 
-    private static StoredPartition restorePartition(
+    /** Opens or creates one store, and adds it to {@code checkpoints}. */
+    public static StoredPartition restorePartition(
             NodeConfig config, CheckpointStorage storage, int partition, Checkpoints checkpoints) throws IOException {
         int partitionCount = config.layout().getPartitionCount();
         StoredPartition stored =

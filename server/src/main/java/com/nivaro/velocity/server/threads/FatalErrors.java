@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.threads;
 
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,6 +19,16 @@ public final class FatalErrors {
             LOGGER.error("halting the node after a failure on thread {}", thread.getName(), cause);
         } finally {
             Runtime.getRuntime().halt(EXIT_CODE);
+        }
+    }
+
+    /** As {@link #runOrHalt}, for a task with a result. */
+    public static long computeOrHalt(LongSupplier task) {
+        try {
+            return task.getAsLong();
+        } catch (RuntimeException | Error failure) {
+            haltProcess(Thread.currentThread(), failure);
+            throw failure;
         }
     }
 

@@ -123,7 +123,6 @@ final class NodeConfigTest {
             000000000001               | 000000000002               | cluster_id=
             node_id: 1                 | node_id: 2                 | node_id=1
             partition_count: 18        | partition_count: 9         | partition_count=18
-            zone: c                    | zone: d                    | nodes=
             user: string, page: string | page: string, user: string | another schema
             """)
     void refusesChangedIdentity(String original, String replacement, String expectedSetting) throws IOException {

@@ -72,6 +72,14 @@ public final class CheckpointStorage implements AutoCloseable {
                         .toList();
     }
 
+    public void deleteOtherPartitions(List<Integer> keptPartitions) throws IOException {
+        for (int partition : listPartitions(directory)) {
+            if (!keptPartitions.contains(partition)) {
+                deletePartition(partition);
+            }
+        }
+    }
+
     /** Closes the partition's store if it is open, and deletes its files. A crash leaves all of them or none in use. */
     public void deletePartition(int partition) throws IOException {
         PartitionStore store = stores.remove(partition);

@@ -1,0 +1,177 @@
+package com.nivaro.velocity.server;
+
+import com.nivaro.velocity.engine.RecoveredPartition;
+import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.network.ShardThread;
+import com.nivaro.velocity.server.storage.CheckpointTransfers;
+import com.nivaro.velocity.server.storage.NodeRecovery;
+import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
+import com.nivaro.velocity.server.storage.ReplicaStorage;
+import com.nivaro.velocity.server.storage.StorageThreads;
+import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the node's replicas match the cluster map: it creates those that the map puts here, and deletes the others with
+ * their log and files. It acts on the newest map only, on one thread of its own.
+ */
+final class ReplicaManager implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaManager.class);
+
+    /** What the replicas of a node share. */
+    record Storage(
+            CheckpointStorage stores,
+            Checkpoints checkpoints,
+            WriteAheadLog log,
+            StorageThreads threads,
+            CheckpointTransfers transfers) {}
+
+    private interface FileTask {
+        void runTask() throws IOException;
+    }
+
+    private final NodeConfig config;
+    private final Storage storage;
+    private final List<ShardThread> shards;
+    private final ExecutorService thread;
+    private final Map<Integer, ShardThread> shardsByPartition = new HashMap<>();
+    private final Set<Integer> deletingPartitions = new HashSet<>();
+    private final AtomicBoolean isUpdateQueued = new AtomicBoolean();
+    private volatile ClusterLayout layout;
+
+    ReplicaManager(NetworkContext context, Storage storage, List<ShardThread> shards) {
+
+        this.storage = storage;
+        this.shards = shards;
+        config = context.config();
+        layout = context.getLayout();
+        // Each partition has at most one queued deletion.
+        thread = NodeThreads.createPool(
+                NodeThreads.createLowPriorityFactory("replicas"), 1, layout.getPartitionCount() + 1);
+    }
+
+    /** Builds the shards from what recovery has found, before they start. */
+    void buildShards() {
+        for (int shardIndex = 0; shardIndex < shards.size(); shardIndex++) {
+            ShardThread shard = shards.get(shardIndex);
+            List<Integer> partitions = layout.getPartitions(config.nodeId(), shardIndex, shards.size());
+            partitions.forEach(partition -> shardsByPartition.put(partition, shard));
+            shard.buildShard(
+                    partitions.stream()
+                            .map(partition -> openReplica(shard, partition, storage.log.takeRecoveredLog(partition)))
+                            .toList(),
+                    shards);
+        }
+    }
+
+    /** Passes a durable map to every shard, and then creates and deletes replicas in the background. */
+    void applyLayout(ClusterLayout newLayout) {
+        shards.forEach(shard -> shard.updateLayout(newLayout));
+        layout = newLayout;
+        if (newLayout.findNode(config.nodeId()) == null) {
+            LOGGER.warn("node {} has been removed from the cluster, and can be stopped", config.nodeId());
+        }
+        requestUpdate();
+    }
+
+    /** Called periodically too, which retries a creation that has failed. */
+    void requestUpdate() {
+        if (isUpdateQueued.compareAndSet(false, true)) {
+            submitTask(() -> {
+                isUpdateQueued.set(false);
+                updateReplicas();
+            });
+        }
+    }
+
+    @Override
+    public void close() {
+        thread.close();
+    }
+
+    private void updateReplicas() {
+        ClusterLayout current = layout;
+        for (int partition = 0; partition < current.getPartitionCount() && !thread.isShutdown(); partition++) {
+            ShardThread actual = shardsByPartition.get(partition);
+            ShardThread expected = current.hasReplica(partition, config.nodeId())
+                    ? shards.get(current.getShardIndex(partition, config.nodeId(), shards.size()))
+                    : null;
+            if (actual == null && expected != null) {
+                createReplica(expected, partition);
+            } else if (actual != null && !actual.equals(expected) && deletingPartitions.add(partition)) {
+                deleteReplica(actual, partition);
+            }
+        }
+    }
+
+    private void createReplica(ShardThread shard, int partition) {
+        try {
+            NodeRecovery.restorePartition(config, storage.stores, partition, storage.checkpoints);
+        } catch (IOException failure) {
+            // The disk may be full. Nothing depends on the new replica yet, and the others keep serving.
+            LOGGER.warn("cannot create a replica of partition {}: {}", partition, failure.toString());
+            return;
+        }
+        LOGGER.info("node {} has created a replica of partition {}", config.nodeId(), partition);
+        shardsByPartition.put(partition, shard);
+        RecoveredLog log = storage.log.createPartition(partition);
+        shard.addReplica(() -> openReplica(shard, partition, log));
+    }
+
+    private void deleteReplica(ShardThread shard, int partition) {
+        shard.removeReplica(
+                partition,
+                () -> submitTask(() -> {
+                    storage.checkpoints.partitions().remove(partition);
+                    storage.stores.deletePartition(partition);
+                    LOGGER.info("node {} has deleted its replica of partition {}", config.nodeId(), partition);
+                    shardsByPartition.remove(partition);
+                    deletingPartitions.remove(partition);
+                    updateReplicas();
+                }));
+    }
+
+    private RecoveredPartition openReplica(ShardThread shard, int partition, RecoveredLog log) {
+        RestoredCheckpoint state =
+                Objects.requireNonNull(storage.checkpoints.states().remove(partition));
+        ReplicaStorage files = new ReplicaStorage(
+                Objects.requireNonNull(storage.checkpoints.partitions().get(partition)),
+                shard.getLog().openPartition(partition),
+                storage.threads,
+                storage.transfers,
+                shard::executeTask);
+        return new RecoveredPartition(partition, state, log, files);
+    }
+
+    private void submitTask(FileTask task) {
+        try {
+            thread.execute(() -> {
+                try {
+                    task.runTask();
+                } catch (IOException failure) {
+                    throw new UncheckedIOException("cannot delete the files of a replica", failure);
+                }
+            });
+        } catch (RejectedExecutionException exception) {
+            LOGGER.debug("the node is stopping; its next start continues", exception);
+        }
+    }
+}

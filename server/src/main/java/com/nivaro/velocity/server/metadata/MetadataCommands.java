@@ -1,0 +1,115 @@
+package com.nivaro.velocity.server.metadata;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.NodeState;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Validates and evaluates commands. Only the leader does, one at a time, and it replicates the resulting state. */
+final class MetadataCommands {
+    private static final int MAX_NODE_COUNT = 1024;
+    private static final int MAX_PORT = 65_535;
+    private static final int MAX_HOST_LENGTH = 255;
+
+    private MetadataCommands() {}
+
+    /** Returns the state after {@code command}, or throws {@link VelocityException} with the cause of its refusal. */
+    static MetadataState evaluateCommand(MetadataState state, MetadataCommand command, Observations observations) {
+        return switch (command) {
+            case MetadataCommand.Rebalance rebalance -> rebalanceNodes(state, rebalance, observations);
+            case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
+        };
+    }
+
+    private static MetadataState rebalanceNodes(
+            MetadataState state, MetadataCommand.Rebalance command, Observations observations) {
+        ClusterLayout layout = state.layout();
+        for (NodeAddress node : command.addedNodes()) {
+            requireValidNode(layout, state.removedNodeIds(), node);
+            layout = layout.withNode(node, NodeState.ACTIVE);
+        }
+        for (int nodeId : command.drainedNodeIds()) {
+            layout = markDraining(layout, nodeId);
+        }
+        return state.withPlacement(layout, PlacementPlanner.computePlan(layout, observations));
+    }
+
+    private static MetadataState removeNodes(MetadataState state, List<Integer> nodeIds, Observations observations) {
+        ClusterLayout layout = state.layout();
+        List<Integer> removedNodeIds = new ArrayList<>(state.removedNodeIds());
+        for (int nodeId : nodeIds) {
+            if (removedNodeIds.contains(nodeId)) {
+                continue;
+            }
+            ClusterLayout draining = markDraining(layout, nodeId);
+            long replicaCount = draining.streamGroups()
+                    .filter(partition -> draining.hasReplica(partition, nodeId))
+                    .count();
+            if (replicaCount > 0) {
+                throw createRefusal("node %d holds %d replicas; move them with `velocity node drain %d` first"
+                        .formatted(nodeId, replicaCount, nodeId));
+            }
+            layout = layout.withoutNode(nodeId);
+            removedNodeIds.add(nodeId);
+        }
+        boolean isPlanAffected = state.plan().stream().anyMatch(move -> nodeIds.contains(move.nodeId()));
+        return state.withRemovedNodeIds(removedNodeIds)
+                .withPlacement(
+                        layout, isPlanAffected ? PlacementPlanner.computePlan(layout, observations) : state.plan());
+    }
+
+    private static ClusterLayout markDraining(ClusterLayout layout, int nodeId) {
+        NodeAddress node = layout.findNode(nodeId);
+        if (node == null) {
+            throw createRefusal("node id=%d is not in the cluster".formatted(nodeId));
+        }
+        if (layout.getNodes().stream()
+                .noneMatch(other -> other.id() != nodeId
+                        && other.zone().equals(node.zone())
+                        && layout.getNodeState(other.id()) == NodeState.ACTIVE)) {
+            throw createRefusal(("node %d is the last active node of zone %s, and every partition needs a replica "
+                            + "there; add a node to that zone first, or use `velocity node replace %d`")
+                    .formatted(nodeId, node.zone(), nodeId));
+        }
+        return layout.withNode(node, NodeState.DRAINING);
+    }
+
+    private static void requireValidNode(ClusterLayout layout, List<Integer> removedNodeIds, NodeAddress node) {
+        if (node.id() <= NodeAddress.NO_NODE) {
+            throw createRefusal("node id=%d must be positive".formatted(node.id()));
+        }
+        if (removedNodeIds.contains(node.id())) {
+            throw createRefusal("node id=%d was removed, and ids are not reused".formatted(node.id()));
+        }
+        if (!layout.getZones().contains(node.zone())) {
+            throw createRefusal("zone '%s' is not one of %s".formatted(node.zone(), layout.getZones()));
+        }
+        if (node.host().isBlank()
+                || node.host().length() > MAX_HOST_LENGTH
+                || node.port() < 1
+                || node.port() > MAX_PORT) {
+            throw createRefusal("the address of node %d needs a host of 1 to %d characters and a port from 1 to %d"
+                    .formatted(node.id(), MAX_HOST_LENGTH, MAX_PORT));
+        }
+        for (NodeAddress other : layout.getNodes()) {
+            if (other.id() == node.id() && !other.zone().equals(node.zone())) {
+                throw createRefusal("node id=%d is already in zone %s".formatted(node.id(), other.zone()));
+            }
+            if (other.id() != node.id() && other.host().equals(node.host()) && other.port() == node.port()) {
+                throw createRefusal("address %s:%d is used by node %d".formatted(node.host(), node.port(), other.id()));
+            }
+        }
+        if (layout.findNode(node.id()) == null && layout.getNodes().size() >= MAX_NODE_COUNT) {
+            throw createRefusal("the cluster has its limit of %d nodes".formatted(MAX_NODE_COUNT));
+        }
+    }
+
+    private static VelocityException createRefusal(String message) {
+        return new VelocityException(ErrorCode.INVALID_INPUT, message);
+    }
+}

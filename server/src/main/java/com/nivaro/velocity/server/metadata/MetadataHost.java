@@ -1,0 +1,32 @@
+package com.nivaro.velocity.server.metadata;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.raft.RecoveredLog;
+import java.util.List;
+
+/** The links and files of a {@link MetadataService}. No method blocks, and callbacks run later on the same thread. */
+public interface MetadataHost {
+    /** The log of this node's replica of the metadata group, and what it held when it was opened. */
+    record OpenedLog(LogStorage storage, RecoveredLog recovered) {}
+
+    /** Returns the buffer for whole frames to another node. The host sends it after the poll, or drops it. */
+    ByteWriter getPeerBuffer(int nodeId);
+
+    boolean isWritable(int nodeId);
+
+    /** Replaces this node's copy durably. */
+    void storeSnapshot(MetadataSnapshot snapshot, Runnable callback);
+
+    /** Puts a newer state into effect on this node. It is durable here. */
+    void applyState(MetadataState state);
+
+    /** Opens the log that was found at start, or else a new one. */
+    OpenedLog openLog();
+
+    void deleteLog(Runnable callback);
+
+    List<ReplicaReport> getReplicaReports();
+}

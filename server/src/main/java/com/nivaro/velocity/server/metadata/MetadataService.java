@@ -1,0 +1,224 @@
+package com.nivaro.velocity.server.metadata;
+
+import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.Membership;
+import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.server.metadata.MetadataMessenger.MessageType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a node's copy of the {@link MetadataState} current and durable, reports to the metadata group, and runs the
+ * group's replica if the map puts one here. Only committed states travel between nodes, so the highest version wins,
+ * wherever it comes from. Confined to one thread: the host passes input in, and then calls {@link #poll}.
+ */
+public final class MetadataService {
+    private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+    private final int nodeId;
+    private final int shardCount;
+    private final MetadataHost host;
+    private final MetadataMessenger messenger;
+    private final Observations observations;
+    private final SplittableRandom random;
+    private MetadataState state;
+    private MetadataSnapshot durableSnapshot;
+    private @Nullable MetadataReplica replica;
+    private boolean isStoring;
+    private boolean isDeletingLog;
+    private long nextReportNanos;
+
+    /** {@code snapshot} is durable and in effect. Each start needs a new {@code randomSeed}. */
+    public MetadataService(
+            int nodeId, int shardCount, MetadataSnapshot snapshot, MetadataHost host, long randomSeed, long nowNanos) {
+        this.nodeId = nodeId;
+        this.shardCount = shardCount;
+        this.host = host;
+        messenger = new MetadataMessenger(host);
+        observations = new Observations(nowNanos);
+        random = new SplittableRandom(randomSeed);
+        state = snapshot.state();
+        durableSnapshot = snapshot;
+        nextReportNanos = nowNanos;
+        openReplica(nowNanos);
+    }
+
+    /** Handles a frame of another node, without its length prefix. Throws {@link MalformedDataException}. */
+    public void receiveFrame(int fromNodeId, ByteReader frame, long nowNanos) {
+        observations.advanceTime(nowNanos);
+        switch (MessageType.read(frame)) {
+            case REPORT -> receiveReport(fromNodeId, frame.readVarLong(), NodeReport.read(frame));
+            case STATE -> adoptState(MetadataState.read(frame));
+            case REPLICATION -> {
+                if (replica != null) {
+                    replica.raft.receiveMessage(fromNodeId, frame, nowNanos);
+                }
+            }
+            case SNAPSHOT_REQUEST -> messenger.sendMessage(MessageType.SNAPSHOT, fromNodeId, durableSnapshot::write);
+            case SNAPSHOT -> {
+                if (replica != null) {
+                    replica.receiveSnapshot(MetadataSnapshot.read(frame));
+                }
+            }
+        }
+    }
+
+    /** Returns the state after {@code command}, once it is committed. Fails with {@code NOT_OWNER} unless this node leads. */
+    public CompletableFuture<MetadataState> submitCommand(
+            MetadataCommand command, boolean isDryRun, long deadlineNanos) {
+        if (replica == null) {
+            return CompletableFuture.failedFuture(CommandQueue.createLeaderError());
+        }
+        CompletableFuture<MetadataState> result = new CompletableFuture<>();
+        replica.commands.addSubmission(new CommandQueue.Submission(command, isDryRun, deadlineNanos, result));
+        return result;
+    }
+
+    /** Returns the newest state that this node knows, which may not be in effect yet. */
+    public MetadataState getState() {
+        return state;
+    }
+
+    /** Returns this node's replica of the metadata group, or null if it has none. */
+    public @Nullable RaftReplica getRaft() {
+        return replica == null ? null : replica.raft;
+    }
+
+    /** Does all work that is due. Returns the instant at which to call it again if no input arrives. */
+    public long poll(long nowNanos) {
+        observations.advanceTime(nowNanos);
+        openReplica(nowNanos);
+        if (nowNanos >= nextReportNanos) {
+            nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
+            sendReports();
+        }
+        long deadlineNanos = nextReportNanos;
+        if (replica != null) {
+            replica.poll(nowNanos);
+            replica.commands.proposeNextState(replica.raft, state, nowNanos);
+            deadlineNanos = Math.min(deadlineNanos, replica.poll(nowNanos));
+        }
+        storeSnapshot();
+        return deadlineNanos;
+    }
+
+    /** One more node, chosen at random, spreads the newest state while the group is down. */
+    private void sendReports() {
+        NodeReport report = createReport();
+        observations.addReport(nodeId, report);
+        List<NodeAddress> nodes = state.layout().getNodes();
+        NodeAddress randomNode = nodes.get(random.nextInt(nodes.size()));
+        for (NodeAddress node : nodes) {
+            if (node.id() != nodeId
+                    && (node.equals(randomNode) || state.layout().hasReplica(METADATA_PARTITION, node.id()))) {
+                sendReport(node.id(), report);
+            }
+        }
+    }
+
+    private NodeReport createReport() {
+        List<ReplicaReport> reports = new ArrayList<>(host.getReplicaReports());
+        if (replica != null) {
+            reports.add(new ReplicaReport(METADATA_PARTITION, replica.raft.getCompletedTargetVersion(), 0));
+        }
+        return new NodeReport(shardCount, reports);
+    }
+
+    private void sendReport(int toNodeId, NodeReport report) {
+        messenger.sendMessage(
+                MessageType.REPORT, toNodeId, writer -> report.write(writer.writeVarLong(state.version())));
+    }
+
+    private void receiveReport(int fromNodeId, long stateVersion, NodeReport report) {
+        observations.addReport(fromNodeId, report);
+        if (stateVersion < state.version()) {
+            messenger.sendMessage(MessageType.STATE, fromNodeId, state::write);
+        } else if (stateVersion > state.version()) {
+            sendReport(fromNodeId, createReport());
+        }
+    }
+
+    private void adoptState(MetadataState candidate) {
+        ClusterLayout oldLayout = state.layout();
+        if (!candidate.layout().getClusterId().equals(oldLayout.getClusterId())
+                || candidate.layout().getPartitionCount() != oldLayout.getPartitionCount()) {
+            throw new MalformedDataException("the metadata belongs to cluster %s with %d partitions"
+                    .formatted(
+                            candidate.layout().getClusterId(),
+                            candidate.layout().getPartitionCount()));
+        }
+        if (candidate.version() <= state.version()) {
+            return;
+        }
+        state = candidate;
+        if (replica != null && replica.raft.isOwner()) {
+            // The old nodes include one that has just been removed; a new one asks for the state when it starts.
+            oldLayout.getNodes().stream()
+                    .filter(node -> node.id() != nodeId)
+                    .forEach(node -> messenger.sendMessage(MessageType.STATE, node.id(), candidate::write));
+        }
+    }
+
+    /** Every applied entry is checkpointed at once, so that the group never pins the write-ahead log. */
+    private void storeSnapshot() {
+        MetadataReplica keptReplica = state.layout().hasReplica(METADATA_PARTITION, nodeId) ? replica : null;
+        boolean hasNewEntries = keptReplica != null
+                && keptReplica.getCheckpointIndex() > durableSnapshot.point().index();
+        if (!isStoring
+                && (hasNewEntries || state.version() > durableSnapshot.state().version())) {
+            isStoring = true;
+            MetadataSnapshot snapshot = new MetadataSnapshot(
+                    keptReplica == null ? LogPoint.EMPTY : keptReplica.getCheckpointPoint(), state);
+            host.storeSnapshot(snapshot, () -> onSnapshotDurable(snapshot));
+        }
+    }
+
+    private void onSnapshotDurable(MetadataSnapshot snapshot) {
+        boolean isNewState =
+                snapshot.state().version() > durableSnapshot.state().version();
+        isStoring = false;
+        durableSnapshot = snapshot;
+        ClusterLayout layout = snapshot.state().layout();
+        if (replica != null && layout.hasReplica(METADATA_PARTITION, nodeId)) {
+            replica.onCheckpointDurable(snapshot.point().index());
+            replica.raft.setMembership(Membership.fromLayout(layout, METADATA_PARTITION));
+        } else if (replica != null) {
+            replica.commands.failSubmissions();
+            replica = null;
+            isDeletingLog = true;
+            host.deleteLog(() -> isDeletingLog = false);
+        }
+        if (isNewState) {
+            host.applyState(snapshot.state());
+        }
+    }
+
+    private void openReplica(long nowNanos) {
+        ClusterLayout layout = durableSnapshot.state().layout();
+        if (replica == null && !isDeletingLog && layout.hasReplica(METADATA_PARTITION, nodeId)) {
+            replica = new MetadataReplica(
+                    nodeId,
+                    Membership.fromLayout(layout, METADATA_PARTITION),
+                    durableSnapshot.point(),
+                    host.openLog(),
+                    messenger,
+                    new CommandQueue(observations, nowNanos),
+                    this::adoptState,
+                    random.nextLong(),
+                    nowNanos);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package com.nivaro.velocity.server.metadata;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.raft.LogPoint;
+
+/**
+ * A node's copy of the state, which is also the checkpoint of its replica of the metadata group.
+ *
+ * @param point the last log entry that {@code state} is known to cover; {@link LogPoint#EMPTY} without a replica
+ */
+public record MetadataSnapshot(LogPoint point, MetadataState state) {
+    public static MetadataSnapshot read(ByteReader reader) {
+        return new MetadataSnapshot(
+                new LogPoint(reader.readVarLong(), reader.readVarLong(), reader.readSizedBytes()),
+                MetadataState.read(reader));
+    }
+
+    public void write(ByteWriter writer) {
+        state.write(
+                writer.writeVarLong(point.index()).writeVarLong(point.epoch()).writeSizedBytes(point.configuration()));
+    }
+}

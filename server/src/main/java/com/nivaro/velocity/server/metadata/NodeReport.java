@@ -1,0 +1,24 @@
+package com.nivaro.velocity.server.metadata;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.ReplicaReport;
+import java.util.List;
+
+/** What every node sends to the replicas of the metadata group, several times per second. */
+record NodeReport(int shardCount, List<ReplicaReport> replicas) {
+    static NodeReport read(ByteReader reader) {
+        int shardCount = reader.readVarInt();
+        if (shardCount < 1 || shardCount > Limits.MAX_PARTITION_COUNT) {
+            throw new MalformedDataException(
+                    "shard_count=%d is outside 1 to %d".formatted(shardCount, Limits.MAX_PARTITION_COUNT));
+        }
+        return new NodeReport(shardCount, reader.readList(ReplicaReport::read));
+    }
+
+    void write(ByteWriter writer) {
+        writer.writeVarLong(shardCount).writeList(replicas, ReplicaReport::write);
+    }
+}

@@ -1,0 +1,89 @@
+package com.nivaro.velocity.server.metadata;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ReplicaReport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+
+/** What the nodes have reported: liveness, load and completed moves. It is not replicated. */
+final class Observations {
+    private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long DEATH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
+    private static final double LOAD_AVERAGING_SECONDS = 10;
+
+    private record ReplicaLoad(long appliedBytes, double bytesPerSecond) {}
+
+    private record NodeSample(long receivedNanos, int shardCount, Map<Integer, ReplicaLoad> loads) {}
+
+    private final Map<Integer, NodeSample> samples = new HashMap<>();
+    private final Map<Integer, Long> completedTargetVersions = new HashMap<>();
+    private final long startNanos;
+    private long nowNanos;
+
+    Observations(long nowNanos) {
+        startNanos = nowNanos;
+        this.nowNanos = nowNanos;
+    }
+
+    void advanceTime(long newNowNanos) {
+        nowNanos = newNowNanos;
+    }
+
+    void addReport(int nodeId, NodeReport report) {
+        NodeSample previous = samples.get(nodeId);
+        Map<Integer, ReplicaLoad> loads = new HashMap<>();
+        for (ReplicaReport replica : report.replicas()) {
+            completedTargetVersions.merge(replica.partition(), replica.completedTargetVersion(), Math::max);
+            loads.put(
+                    replica.partition(),
+                    new ReplicaLoad(replica.appliedBytes(), previous == null ? 0 : computeRate(previous, replica)));
+        }
+        samples.put(nodeId, new NodeSample(nowNanos, report.shardCount(), loads));
+    }
+
+    boolean isLive(int nodeId) {
+        NodeSample sample = samples.get(nodeId);
+        return sample != null && nowNanos - sample.receivedNanos() < LIVENESS_TIMEOUT_NANOS;
+    }
+
+    /** Returns whether the node has been silent for longer than a restart usually takes. */
+    boolean isDead(int nodeId) {
+        NodeSample sample = samples.get(nodeId);
+        return nowNanos - (sample == null ? startNanos : sample.receivedNanos()) >= DEATH_TIMEOUT_NANOS;
+    }
+
+    int getShardCount(int nodeId, int defaultCount) {
+        NodeSample sample = samples.get(nodeId);
+        return sample == null ? defaultCount : sample.shardCount();
+    }
+
+    boolean isMoveComplete(ClusterLayout layout, int partition) {
+        return completedTargetVersions.getOrDefault(partition, 0L) == layout.getTargetVersion(partition);
+    }
+
+    /** Returns the median over the live replicas, which leaves out one that is catching up or has just started. */
+    double getBytesPerSecond(ClusterLayout layout, int partition) {
+        double[] rates = layout.getReplicas(partition).stream()
+                .filter(node -> isLive(node.id()))
+                .map(node ->
+                        Objects.requireNonNull(samples.get(node.id())).loads().get(partition))
+                .filter(Objects::nonNull)
+                .mapToDouble(ReplicaLoad::bytesPerSecond)
+                .sorted()
+                .toArray();
+        return rates.length == 0 ? 0 : rates[rates.length / 2];
+    }
+
+    private double computeRate(NodeSample previous, ReplicaReport replica) {
+        ReplicaLoad load = previous.loads().get(replica.partition());
+        if (load == null || replica.appliedBytes() < load.appliedBytes()) {
+            return 0;
+        }
+        double elapsedSeconds = Math.max(1, nowNanos - previous.receivedNanos()) / 1e9;
+        double rate = (replica.appliedBytes() - load.appliedBytes()) / elapsedSeconds;
+        double retainedShare = Math.exp(-elapsedSeconds / LOAD_AVERAGING_SECONDS);
+        return retainedShare * load.bytesPerSecond() + (1 - retainedShare) * rate;
+    }
+}

@@ -1,0 +1,55 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The metadata that is in effect on this node. Thread-safe. */
+public final class ClusterView {
+    private record Version(MetadataState state, byte[] encodedState, ClusterLayout layout) {}
+
+    private final List<NodeAddress> configuredNodes;
+    private final Map<Integer, NodeAddress> knownNodes = new ConcurrentHashMap<>();
+    private volatile Version current;
+
+    /** The addresses of {@code configuredNodes} override the map's, so that a whole cluster can change addresses. */
+    public ClusterView(MetadataState state, List<NodeAddress> configuredNodes) {
+        this.configuredNodes = configuredNodes;
+        current = createVersion(state);
+    }
+
+    public MetadataState getState() {
+        return current.state();
+    }
+
+    /** Returns the map with the addresses that this node uses, and gives to its clients. */
+    public ClusterLayout getLayout() {
+        return current.layout();
+    }
+
+    /** Returns a node that is, or since this process started has been, in the cluster. */
+    public NodeAddress getKnownNode(int nodeId) {
+        return Objects.requireNonNull(knownNodes.get(nodeId));
+    }
+
+    void writeState(ByteWriter writer) {
+        writer.writeBytes(current.encodedState());
+    }
+
+    void setState(MetadataState state) {
+        current = createVersion(state);
+    }
+
+    private Version createVersion(MetadataState state) {
+        ByteWriter writer = new ByteWriter();
+        state.write(writer);
+        ClusterLayout layout = state.layout().overrideAddresses(configuredNodes);
+        layout.getNodes().forEach(node -> knownNodes.put(node.id(), node));
+        return new Version(state, writer.toByteArray(), layout);
+    }
+}

@@ -1,0 +1,80 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.engine.ClientSession;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+
+/** Serves the requests for the metadata group that arrive on one shard. Confined to that shard's thread. */
+final class MetadataRequests {
+    private static final int MAX_PENDING_COMMANDS = 64;
+
+    private final ClusterView view;
+    private final MetadataThread metadata;
+    private final Executor shardExecutor;
+    private int pendingCount;
+
+    MetadataRequests(ClusterView view, MetadataThread metadata, Executor shardExecutor) {
+        this.view = view;
+        this.metadata = metadata;
+        this.shardExecutor = shardExecutor;
+    }
+
+    /** Answers now or later, or throws {@link VelocityException} or {@link MalformedDataException}. */
+    void receiveRequest(ClientSession session, FrameType type, long requestId, long deadlineNanos, ByteReader body) {
+        if (pendingCount >= MAX_PENDING_COMMANDS) {
+            throw new VelocityException(
+                    ErrorCode.OVERLOADED, "%d metadata requests are waiting".formatted(MAX_PENDING_COMMANDS));
+        }
+        switch (type) {
+            case READ_METADATA -> writeAnswer(session.getResponseBuffer(), requestId, view::writeState);
+            case METADATA_COMMAND ->
+                submitCommand(session, requestId, deadlineNanos, body.readBoolean(), MetadataCommand.read(body));
+            case ACCEPT_DATA_LOSS -> {
+                pendingCount++;
+                metadata.runWithRaft(RaftReplica::acceptDataLoss);
+                metadata.runWithService(
+                        service -> sendResponse(session, response -> writeAnswer(response, requestId, writer -> {})));
+            }
+            default -> throw new MalformedDataException("the metadata group does not serve " + type);
+        }
+    }
+
+    private void submitCommand(
+            ClientSession session, long requestId, long deadlineNanos, boolean isDryRun, MetadataCommand command) {
+        pendingCount++;
+        metadata.runWithService(service -> service.submitCommand(command, isDryRun, deadlineNanos)
+                .whenComplete((state, failure) -> sendResponse(session, response -> {
+                    if (failure instanceof VelocityException refusal) {
+                        Responses.writeError(
+                                response, requestId, refusal.getCode(), String.valueOf(refusal.getMessage()));
+                    } else {
+                        writeAnswer(response, requestId, state::write);
+                    }
+                })));
+    }
+
+    /** Called on the metadata thread, which also does the encoding. */
+    private void sendResponse(ClientSession session, Consumer<ByteWriter> encoder) {
+        ByteWriter response = new ByteWriter();
+        encoder.accept(response);
+        shardExecutor.execute(() -> {
+            pendingCount--;
+            session.getResponseBuffer().writeBytes(response.getArray(), 0, response.getSize());
+        });
+    }
+
+    static void writeAnswer(ByteWriter writer, long requestId, Consumer<ByteWriter> bodyEncoder) {
+        int prefixOffset = Responses.beginAnswer(writer, requestId);
+        bodyEncoder.accept(writer);
+        writer.endLengthPrefix(prefixOffset);
+    }
+}
