@@ -18,6 +18,7 @@ public final class Inputs {
                 fields: {card: string, merchant: string, amount: int, online: {type: bool, optional: true}}
                 mutable_fields: {refunded: {type: int, default: 0}}
                 primary_key: card
+                state: {note: {type: string, default: x}}
                 composite_keys: {pair: [card, merchant]}
                 aggregates:
                   card: {count: {function: count, window: 1s}, spend: {function: sum, field: amount, window: 30d}}
@@ -32,6 +33,12 @@ public final class Inputs {
                     target: event
                     parameters: {amount: int}
                     update: {refunded: "event.refunded + params.amount"}
+                  authorize:
+                    target: append
+                    parameters: {limit: int}
+                    require: [{condition: "aggregates.spend + event.amount <= params.limit", reason: over_limit}]
+                    update: {note: "state.note + event.merchant"}
+                  reset: {target: key, update: {note: "''"}}
             """;
     public static final Schema SCHEMA = Schema.parse(SCHEMA_TEXT, "fuzz");
 

@@ -31,7 +31,14 @@ public final class ClientRequestTarget implements FuzzTarget {
                 "0f8fad5b-d9cb-469f-a165-70867728950e",
                 "caf\u00e9");
         writeTexts(timedAppend.writeVarLong(Scheduler.toWallMillis(0)).writeByte(3), "12345");
+        ByteWriter guardedAppend =
+                writeTexts(beginMessage(FrameType.APPEND).writeByte(0).writeByte(4), "e2", "4000");
+        guardedAppend.writeByte(1).writeSizedBytes(new byte[] {0, 100});
+        writeTexts(guardedAppend.writeByte(3), "merchant").writeByte(4).writeSignedVarLong(30);
+        ByteWriter keyDecision =
+                writeTexts(beginMessage(FrameType.DECIDE).writeByte(0).writeByte(2), "k1", "4000");
         return List.of(
+                Inputs.joinMessages(guardedAppend, keyDecision.writeBoolean(false), guardedAppend),
                 Inputs.joinMessages(
                         append,
                         writeRefund(beginMessage(FrameType.BIND)),

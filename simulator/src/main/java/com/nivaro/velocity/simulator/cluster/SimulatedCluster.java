@@ -68,6 +68,23 @@ public final class SimulatedCluster implements AutoCloseable {
                     require:
                       - {condition: "params.amount <= event.amount - event.refunded", reason: exceeds_refundable_amount}
                     update: {refunded: "event.refunded + params.amount"}
+              limits:
+                fields: {card: string, amount: int}
+                mutable_fields: {declined: {type: bool, default: false}}
+                primary_key: card
+                state: {available: {type: int, default: 10000}}
+                aggregates:
+                  card:
+                    approved_spend: {function: sum, field: amount, window: 1h, where: "!event.declined"}
+                required_decision: authorize
+                decisions:
+                  authorize:
+                    target: append
+                    require:
+                      - {condition: "state.available + aggregates.approved_spend == 10000", reason: inconsistent}
+                      - {condition: "event.amount <= state.available", reason: over_limit}
+                    update: {available: "state.available - event.amount"}
+                    on_decline: {declined: "true"}
             """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP), "simulator");
 
     private final Scheduler scheduler;
