@@ -64,15 +64,15 @@ class ExamplesTest {
         Path cursorFile = stateDirectory.resolve("cursor");
         Path payoutDirectory = stateDirectory.resolve("payouts");
         List<UUID> requestedKeys = new ArrayList<>();
-        PaymentProvider provider = (key, card, amountCents) -> {
+        PaymentProvider provider = (key, chargeId, amountCents) -> {
             requestedKeys.add(key);
-            new MockPaymentProvider(payoutDirectory).payRefund(key, card, amountCents);
+            new MockPaymentProvider(payoutDirectory).payRefund(key, chargeId, amountCents);
         };
         PaymentProvider crashBeforePayout = (_, _, _) -> {
             throw new IOException("crash");
         };
-        PaymentProvider crashAfterPayout = (key, card, amountCents) -> {
-            provider.payRefund(key, card, amountCents);
+        PaymentProvider crashAfterPayout = (key, chargeId, amountCents) -> {
+            provider.payRefund(key, chargeId, amountCents);
             throw new IOException("crash");
         };
         client.append(
@@ -94,6 +94,6 @@ class ExamplesTest {
 
         assertThat(requestedKeys).containsExactly(decisionId, decisionId, decisionId);
         assertThat(payoutDirectory.toFile().list()).containsExactly(decisionId.toString());
-        assertThat(payoutDirectory.resolve(decisionId.toString())).hasContent("c1 700");
+        assertThat(payoutDirectory.resolve(decisionId.toString())).hasContent("charge 700");
     }
 }

@@ -34,7 +34,7 @@ final class DecisionCalls {
         int decisionIndex = stream.getDecisionIndex(request.getDecision());
         ByteWriter body = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(decisionIndex);
         int bindingPartition = cluster.writePartitionKey(body, IDEMPOTENCY_KEY_LABEL, request.getIdempotencyKey());
-        int keyPartition = cluster.writePartitionKey(body, "key", request.getKey());
+        int keyPartition = cluster.writePartitionKey(body, "key", stream.encodePrimaryKey(request.getKey()));
         String eventId = request.getEventId();
         body.writeBoolean(eventId != null);
         if (eventId != null) {
@@ -72,6 +72,8 @@ final class DecisionCalls {
         stream.getDecisionIndex(decisionName);
         ByteWriter query = new ByteWriter();
         int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
+        ByteWriter outcomeQuery =
+                new ByteWriter().writeBytes(query.toByteArray()).writeVarLong(stream.getId());
         // "No outcome" cannot carry a stale label, so it must be current.
         ReadOptions current = options.withMaxStalenessMillis(0);
         Request.Decoder<Optional<Integer>> bindingDecoder = (answer, partition, nodeId) -> {
@@ -89,7 +91,12 @@ final class DecisionCalls {
                 .thenCompose(keyPartition -> keyPartition.isEmpty()
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : call.submitRead(
-                                FrameType.READ_OUTCOME, keyPartition.get(), false, query, current, outcomeDecoder));
+                                FrameType.READ_OUTCOME,
+                                keyPartition.get(),
+                                false,
+                                outcomeQuery,
+                                current,
+                                outcomeDecoder));
     }
 
     static CompletableFuture<OutcomePage> readOutcomes(
@@ -161,7 +168,7 @@ final class DecisionCalls {
         }
         int decisionIndex = stream.readDecisionIndex(body);
         String idempotencyKey = PackedText.read(body);
-        String key = PackedText.read(body);
+        String key = stream.formatPrimaryKey(PackedText.read(body));
         String eventId = body.readBoolean() ? PackedText.read(body) : null;
         Map<String, Object> parameters = stream.getParameters(decisionIndex).readValues(body, new LinkedHashMap<>());
         boolean approved = answer.readBoolean();

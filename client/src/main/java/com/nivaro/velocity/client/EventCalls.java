@@ -119,7 +119,8 @@ final class EventCalls {
         }
         ByteWriter query = new ByteWriter().writeVarLong(stream.getId());
         FieldCodec.writeKey(query, "id", id);
-        int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(0), key);
+        String encodedKey = stream.encodePrimaryKey(key);
+        int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(0), encodedKey);
         return call.submitRead(
                 FrameType.READ_EVENT, keyPartition, false, query, options, (answer, partition, nodeId) -> {
                     ReadHeader header = ReadHeader.read(answer, partition);
@@ -128,7 +129,7 @@ final class EventCalls {
                         long time = answer.readVarLong();
                         Position appendPosition = Position.read(answer, partition);
                         Map<String, Object> fields = new LinkedHashMap<>();
-                        fields.put(stream.getKeyFieldName(0), key);
+                        fields.put(stream.getKeyFieldName(0), stream.formatPrimaryKey(encodedKey));
                         event = new StoredEvent(time, stream.getFields().readValues(answer, fields), appendPosition);
                     }
                     return new EventResult(

@@ -23,6 +23,7 @@ final class FieldCodec {
     private final String[] labels;
     private final boolean[] isKey;
     private final int primaryKeyId;
+    private final ValueHasher hasher;
     private final Map<String, Integer> idsByName = new LinkedHashMap<>();
 
     /**
@@ -31,7 +32,12 @@ final class FieldCodec {
      * @param description "field" or "parameter", for error messages
      * @param keys the first is the primary key, which is not part of the {@code fields} encoding
      */
-    FieldCodec(String description, List<SchemaDescriptor.Field> fields, List<SchemaDescriptor.Key> keys) {
+    FieldCodec(
+            String description,
+            List<SchemaDescriptor.Field> fields,
+            List<SchemaDescriptor.Key> keys,
+            ValueHasher hasher) {
+        this.hasher = hasher;
         this.description = description;
         this.fields = fields.toArray(SchemaDescriptor.Field[]::new);
         labels = new String[fields.size()];
@@ -59,7 +65,17 @@ final class FieldCodec {
         return labels[id];
     }
 
-    /** Checks the names, types and presence of {@code values}, and returns them by field id. */
+    /** Returns the text that nodes know for a caller's {@code value} of a string field. */
+    String hashIfSensitive(int id, String value) {
+        return fields[id].sensitive() ? hasher.computeHash(labels[id], value) : value;
+    }
+
+    /** Returns what callers see for the {@code text} that nodes know. */
+    String formatText(int id, String text) {
+        return fields[id].sensitive() ? ValueHasher.formatHash(text) : text;
+    }
+
+    /** Checks the names, types and presence of {@code values}, and returns them by field id, hashed if sensitive. */
     @Nullable
     FieldValue[] resolveValues(@Nullable FieldValue values) {
         @Nullable FieldValue[] valuesById = new FieldValue[fields.length];
@@ -71,7 +87,9 @@ final class FieldCodec {
             }
             if (valuesById[id] == null) {
                 requireAssignable(id, value);
-                valuesById[id] = value;
+                valuesById[id] = fields[id].sensitive()
+                        ? FieldValue.of(value.name(), hashIfSensitive(id, value.text()), null)
+                        : value;
             }
         }
         for (int id = 0; id < fields.length; id++) {
@@ -111,7 +129,7 @@ final class FieldCodec {
             }
             SchemaDescriptor.Field field = fields[tag / 2];
             if (tag % 2 == 1) {
-                values.put(field.name(), PackedText.read(reader));
+                values.put(field.name(), formatText(tag / 2, PackedText.read(reader)));
             } else if (field.type() == SchemaDescriptor.FieldType.BOOL) {
                 values.put(field.name(), reader.readSignedVarLong() != 0);
             } else {

@@ -21,16 +21,17 @@ final class StreamCodec {
     private final List<FieldCodec> parametersByDecision;
 
     StreamCodec(int id, SchemaDescriptor.Stream descriptor) {
+        ValueHasher hasher = new ValueHasher(descriptor.name());
         this.id = id;
         this.descriptor = descriptor;
-        fields = new FieldCodec("field", descriptor.fields(), descriptor.keys());
-        stateFields = new FieldCodec("state field", descriptor.stateFields(), List.of());
+        fields = new FieldCodec("field", descriptor.fields(), descriptor.keys(), hasher);
+        stateFields = new FieldCodec("state field", descriptor.stateFields(), List.of(), hasher);
         keyNames = descriptor.keys().stream().map(SchemaDescriptor.Key::name).toList();
         decisionNames = descriptor.decisions().stream()
                 .map(SchemaDescriptor.Decision::name)
                 .toList();
         parametersByDecision = descriptor.decisions().stream()
-                .map(decision -> new FieldCodec("parameter", decision.parameters(), List.of()))
+                .map(decision -> new FieldCodec("parameter", decision.parameters(), List.of(), hasher))
                 .toList();
     }
 
@@ -66,6 +67,16 @@ final class StreamCodec {
         return fields.getLabel(descriptor.keys().get(keyIndex).fieldId());
     }
 
+    /** Returns the text that nodes know for a caller's value of the primary key. */
+    String encodePrimaryKey(String value) {
+        return fields.hashIfSensitive(descriptor.keys().get(0).fieldId(), value);
+    }
+
+    /** Returns what callers see for a result of {@link #encodePrimaryKey}. */
+    String formatPrimaryKey(String text) {
+        return fields.formatText(descriptor.keys().get(0).fieldId(), text);
+    }
+
     /** Writes the value of a key, which for a composite key is in the form of {@link CompositeKeys}. */
     void writeKeyValue(ByteWriter writer, int keyIndex, String value) {
         SchemaDescriptor.Key key = descriptor.keys().get(keyIndex);
@@ -78,7 +89,8 @@ final class StreamCodec {
                             .formatted(key.name(), fieldIds.size(), getKeyFieldNames(keyIndex), values.size()));
         }
         for (int index = 0; index < values.size(); index++) {
-            FieldCodec.writeKey(writer, fields.getLabel(fieldIds.get(index)), values.get(index));
+            int fieldId = fieldIds.get(index);
+            FieldCodec.writeKey(writer, fields.getLabel(fieldId), fields.hashIfSensitive(fieldId, values.get(index)));
         }
     }
 

@@ -10,11 +10,11 @@ import java.util.UUID;
 /** Records each payout as a file that is named after its idempotency key, so that it outlives the caller's process. */
 public record MockPaymentProvider(Path payoutDirectory) implements PaymentProvider {
     @Override
-    public void payRefund(UUID idempotencyKey, String card, long amountCents) throws IOException {
+    public void payRefund(UUID idempotencyKey, String chargeId, long amountCents) throws IOException {
         Path payoutFile = Files.createDirectories(payoutDirectory).resolve(idempotencyKey.toString());
         try {
-            Files.writeString(payoutFile, card + " " + amountCents, StandardOpenOption.CREATE_NEW);
-            System.out.printf("provider: paid %d to %s for %s%n", amountCents, card, idempotencyKey);
+            Files.writeString(payoutFile, chargeId + " " + amountCents, StandardOpenOption.CREATE_NEW);
+            System.out.printf("provider: refunded %d of %s for %s%n", amountCents, chargeId, idempotencyKey);
         } catch (FileAlreadyExistsException exception) {
             System.out.printf("provider: ignored a repetition of %s%n", idempotencyKey);
         }

@@ -5,5 +5,5 @@ import java.util.UUID;
 
 /** An external system that moves money, and that ignores a repeated idempotency key. */
 public interface PaymentProvider {
-    void payRefund(UUID idempotencyKey, String card, long amountCents) throws IOException;
+    void payRefund(UUID idempotencyKey, String chargeId, long amountCents) throws IOException;
 }

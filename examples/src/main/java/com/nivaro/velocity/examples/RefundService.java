@@ -62,7 +62,8 @@ public final class RefundService {
         if (outcome.approved() && outcome.decision().equals(DECISION)) {
             long amountCents =
                     (Long) Objects.requireNonNull(outcome.parameters().get("amount"));
-            provider.payRefund(outcome.decisionId(), outcome.key(), amountCents);
+            // The card is sensitive, so outcome.key() is its hash. The provider knows the card by the charge.
+            provider.payRefund(outcome.decisionId(), Objects.requireNonNull(outcome.eventId()), amountCents);
         }
     }
 
@@ -106,8 +107,9 @@ public final class RefundService {
         System.out.printf("service: approved=%b replayed=%b%n", outcome.approved(), outcome.replayed());
     }
 
-    private static void haltProcess(UUID decisionId, String card, long amountCents) {
-        System.out.printf("service: %s is approved; crashing before paying %d to %s%n", decisionId, amountCents, card);
+    private static void haltProcess(UUID decisionId, String chargeId, long amountCents) {
+        System.out.printf(
+                "service: %s is approved; crashing before refunding %d of %s%n", decisionId, amountCents, chargeId);
         Runtime.getRuntime().halt(1);
     }
 }

@@ -37,6 +37,14 @@ final class FieldsValidator {
         return new FieldsValidator("parameter", decision.parameters(), List.of());
     }
 
+    /** Keeps the clear value from a client that does not hash out of the log. Does not advance {@code reader}. */
+    static void requireHashIfSensitive(FieldDefinition field, ByteReader reader) {
+        if (field.sensitive() && !PackedText.isUuidNext(reader)) {
+            throw RequestValidator.createInvalidInput(
+                    "%s is sensitive, so the client must send its keyed hash".formatted(field.name()));
+        }
+    }
+
     /** Consumes the rest of {@code reader}. */
     void validateFields(ByteReader reader) {
         if (reader.getRemaining() > Limits.MAX_EVENT_BYTES) {
@@ -77,6 +85,7 @@ final class FieldsValidator {
         if (isText != field.isText()) {
             throw createError(field, "must have type " + field.type().name().toLowerCase(Locale.ROOT));
         }
+        requireHashIfSensitive(field, reader);
         if (keyFlags[field.id()]) {
             RequestValidator.validateKey(reader, field.name());
         } else if (isText) {

@@ -35,10 +35,11 @@ final class OutcomeRecord {
 
     /** Returns whether the outcome was decided for exactly the request {@code body}. */
     static boolean hasBody(byte[] value, DecisionBody body) {
-        ByteReader reader = openValue(value);
-        Position.read(reader, 0);
-        reader.readVarLong();
-        return Arrays.equals(reader.readBytes(reader.readInt()), body.array());
+        return Arrays.equals(readBody(value), body.array());
+    }
+
+    static int getStreamId(byte[] value) {
+        return new ByteReader(readBody(value)).readVarInt();
     }
 
     static void writeOutcome(byte[] value, ByteWriter answer) {
@@ -52,6 +53,13 @@ final class OutcomeRecord {
             values.writeMutableFields(value);
         }
         value.endLengthPrefix(prefixOffset);
+    }
+
+    private static byte[] readBody(byte[] value) {
+        ByteReader reader = openValue(value);
+        Position.read(reader, 0);
+        reader.readVarLong();
+        return reader.readBytes(reader.readInt());
     }
 
     private static ByteReader openValue(byte[] value) {

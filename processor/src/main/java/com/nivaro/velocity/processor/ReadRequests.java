@@ -71,9 +71,10 @@ final class ReadRequests {
 
     private static PreparedRead prepareOutcomeRead(ByteReader body) {
         int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
-        return new RecordRead(
-                RecordKeys.createOutcomeKey(body.getArray(), keyOffset, body.getOffset() - keyOffset),
-                OutcomeRecord::writeOutcome);
+        byte[] key = RecordKeys.createOutcomeKey(body.getArray(), keyOffset, body.getOffset() - keyOffset);
+        return body.hasRemaining()
+                ? new StreamOutcomeRead(body.readVarInt(), key)
+                : new RecordRead(key, OutcomeRecord::writeOutcome);
     }
 
     private PreparedRead prepareFeedRead(ByteReader body) {
@@ -154,6 +155,19 @@ final class ReadRequests {
             answer.writeVarLong(event.epoch()).writeVarLong(event.offset());
             FieldValues values = event.loadFields(new FieldValues(stream.fields()));
             stream.fields().forEach(field -> values.writeField(field, answer));
+        }
+    }
+
+    /** Finds no outcome of another stream, on which the caller may have no role. */
+    private record StreamOutcomeRead(int streamId, byte[] key) implements SingleRecordRead {
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            byte[] value = stored[0];
+            if (value != null && OutcomeRecord.getStreamId(value) == streamId) {
+                OutcomeRecord.writeOutcome(value, answer.writeBoolean(true));
+            } else {
+                answer.writeBoolean(false);
+            }
         }
     }
 

@@ -86,6 +86,7 @@ final class RequestValidator {
     int validateLocalKey(ByteReader reader, KeyDefinition key) {
         int offset = reader.getOffset();
         for (int index = 0; index < key.fields().size(); index++) {
+            FieldsValidator.requireHashIfSensitive(key.fields().get(index), reader);
             validateKey(reader, key.fields().get(index).name());
         }
         requireLocal(findPartition(reader.getArray(), offset, reader.getOffset()), key.name());
@@ -125,6 +126,7 @@ final class RequestValidator {
     /** Reads an event's id and primary key, and returns its record key. */
     byte[] readEventKey(ByteReader body, StreamDefinition stream) {
         int identityOffset = validateKey(body, EVENT_ID);
+        FieldsValidator.requireHashIfSensitive(stream.getPrimaryKey().field(), body);
         validateLocalKey(body, stream.getPrimaryKey().field().name());
         return RecordKeys.createEventKey(
                 stream.id(), body.getArray(), identityOffset, body.getOffset() - identityOffset);
@@ -153,6 +155,7 @@ final class RequestValidator {
                     "decision %s has target: append, so an append must name it".formatted(decision.name()));
         }
         validateKey(reader, IDEMPOTENCY_KEY);
+        FieldsValidator.requireHashIfSensitive(stream.getPrimaryKey().field(), reader);
         validateKey(reader, "key");
         boolean hasEvent = readFlag(reader, 1);
         if (hasEvent != (decision.target() == DecisionTarget.EVENT)) {

@@ -70,6 +70,11 @@ public final class PackedText {
                 .toString();
     }
 
+    /** Returns whether the next text is a UUID, without advancing. */
+    public static boolean isUuidNext(ByteReader reader) {
+        return reader.hasRemaining() && reader.getArray()[reader.getOffset()] == (UUID_BYTES << KIND_BITS | KIND_UUID);
+    }
+
     /** Advances past a text that has been validated before. */
     public static void skip(ByteReader reader) {
         reader.skipBytes(getContentSize(reader.readVarInt()));

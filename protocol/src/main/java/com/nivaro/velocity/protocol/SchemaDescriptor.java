@@ -12,14 +12,18 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         TIMESTAMP
     }
 
-    /** A field of an event or a parameter of a decision. Only decisions write a {@code mutable} field. */
-    public record Field(String name, FieldType type, boolean required, boolean mutable) {
+    /** A field of an event or a parameter of a decision. Only decisions write a {@code mutable} field. Clients send the keyed hash of a {@code sensitive} one. */
+    public record Field(String name, FieldType type, boolean required, boolean mutable, boolean sensitive) {
+        public Field(String name, FieldType type, boolean required, boolean mutable) {
+            this(name, type, required, mutable, false);
+        }
+
         static Field read(ByteReader reader) {
             String name = reader.readString();
             String typeName = reader.readString();
             for (FieldType type : FieldType.values()) {
                 if (type.name().equals(typeName)) {
-                    return new Field(name, type, reader.readBoolean(), reader.readBoolean());
+                    return new Field(name, type, reader.readBoolean(), reader.readBoolean(), reader.readBoolean());
                 }
             }
             throw new MalformedDataException("unknown type of field " + name);
@@ -29,7 +33,8 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
             writer.writeString(name)
                     .writeString(type.name())
                     .writeBoolean(required)
-                    .writeBoolean(mutable);
+                    .writeBoolean(mutable)
+                    .writeBoolean(sensitive);
         }
     }
 
@@ -94,6 +99,14 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
             writer.writeString(name).writeList(fields, Field::write).writeList(keys, Key::write);
             writer.writeList(stateFields, Field::write).writeList(decisions, Decision::write);
         }
+    }
+
+    public boolean hasSensitiveField() {
+        return streams.stream()
+                .anyMatch(stream -> stream.fields().stream().anyMatch(Field::sensitive)
+                        || stream.decisions().stream()
+                                .flatMap(decision -> decision.parameters().stream())
+                                .anyMatch(Field::sensitive));
     }
 
     public static SchemaDescriptor read(ByteReader reader) {

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id the index in its list, which identifies it on the wire and on disk
  * @param required whether a request must carry it
+ * @param sensitive whether clients replace its value by a keyed hash
  * @param defaultNumber the default of a field that is not a string, or 0
  * @param defaultText the default of a string field in the {@code text} encoding
  */
@@ -18,6 +19,7 @@ public record FieldDefinition(
         FieldType type,
         boolean required,
         boolean mutable,
+        boolean sensitive,
         long min,
         long max,
         boolean hasDefault,
@@ -33,6 +35,6 @@ public record FieldDefinition(
     }
 
     SchemaDescriptor.Field toDescriptor() {
-        return new SchemaDescriptor.Field(name, type, required, mutable);
+        return new SchemaDescriptor.Field(name, type, required, mutable, sensitive);
     }
 }

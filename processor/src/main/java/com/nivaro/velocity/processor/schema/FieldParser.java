@@ -16,10 +16,13 @@ final class FieldParser {
         long min = type == FieldType.BOOL ? 0 : Long.MIN_VALUE;
         long max = type == FieldType.BOOL ? 1 : Long.MAX_VALUE;
         boolean optional = false;
+        boolean sensitive = false;
         YamlValue defaultValue = null;
         if (!declaration.isScalar()) {
             if (type == FieldType.INT) {
                 declaration.requireKnownKeys("type", "optional", "default", "min", "max");
+            } else if (type == FieldType.STRING) {
+                declaration.requireKnownKeys("type", "optional", "default", "sensitive");
             } else {
                 declaration.requireKnownKeys("type", "optional", "default");
             }
@@ -28,6 +31,12 @@ final class FieldParser {
             YamlValue optionalValue = declaration.findMember("optional");
             optional = optionalValue != null && optionalValue.getBoolean();
             defaultValue = declaration.findMember("default");
+            YamlValue sensitiveValue = declaration.findMember("sensitive");
+            sensitive = sensitiveValue != null && sensitiveValue.getBoolean();
+            if (sensitive && (mutable || defaultValue != null)) {
+                throw declaration.createError(
+                        "a sensitive field is hashed by the client, so it can have no default and cannot be set by a decision");
+            }
         }
         if (min > max) {
             throw declaration.createError("min=%d exceeds max=%d".formatted(min, max));
@@ -36,17 +45,18 @@ final class FieldParser {
             if (mutable && !optional) {
                 throw declaration.createError("a mutable field needs a default or optional: true");
             }
-            return new FieldDefinition(id, declaration.name(), type, !optional, mutable, min, max, false, 0, null);
+            return new FieldDefinition(
+                    id, declaration.name(), type, !optional, mutable, sensitive, min, max, false, 0, null);
         }
         if (type == FieldType.STRING) {
             byte[] text = parseText(defaultValue);
-            return new FieldDefinition(id, declaration.name(), type, false, mutable, min, max, true, 0, text);
+            return new FieldDefinition(id, declaration.name(), type, false, mutable, false, min, max, true, 0, text);
         }
         long number = type == FieldType.BOOL ? (defaultValue.getBoolean() ? 1 : 0) : defaultValue.getLong();
         if (number < min || number > max) {
             throw defaultValue.createError("%d is outside min=%d to max=%d".formatted(number, min, max));
         }
-        return new FieldDefinition(id, declaration.name(), type, false, mutable, min, max, true, number, null);
+        return new FieldDefinition(id, declaration.name(), type, false, mutable, false, min, max, true, number, null);
     }
 
     /** Returns the field called {@code name}; an error is reported at {@code reference}. */

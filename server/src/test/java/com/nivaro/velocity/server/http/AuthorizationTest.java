@@ -13,6 +13,8 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.RawConnection;
@@ -163,6 +165,31 @@ class AuthorizationTest {
     }
 
     @Test
+    void outcomeOfAnotherStreamIsNotFoundByItsIdempotencyKey() throws IOException {
+        int partition;
+        try (VelocityClient client = buildClient("decide")) {
+            partition = client.decide(
+                            STREAM,
+                            DecisionRequest.of("refund", "r2", CARD)
+                                    .withEventId("none")
+                                    .with("amount", 1))
+                    .position()
+                    .partition();
+            assertThat(client.findOutcome(STREAM, "refund", "r2")).isPresent();
+        }
+        ByteReader response = readOutcomeAsOtherStream(partition, new byte[] {1});
+        assertThat(response.readByte()).isEqualTo(Responses.STATUS_OK);
+        assertThat(response.readBytes(response.getRemaining()))
+                .endsWith(0)
+                .asString()
+                .doesNotContain("event_not_found");
+        for (byte[] streamId : List.of(new byte[] {0}, new byte[0])) {
+            assertThat(readOutcomeAsOtherStream(partition, streamId).readByte())
+                    .isEqualTo(ErrorCode.FORBIDDEN.getWireCode());
+        }
+    }
+
+    @Test
     void clientFailsAtOnceWithoutValidCredential() {
         for (String name : List.of(NO_CREDENTIAL, WRONG_CREDENTIAL)) {
             try (VelocityClient client = buildClient(name)) {
@@ -248,14 +275,36 @@ class AuthorizationTest {
 
     /** The body is all zeros, so it names stream 0 wherever the frame type has its stream. */
     private static Socket sendHelloAndRequest(String name, FrameType type) throws IOException {
-        ByteWriter frames = RawConnection.createClientHello();
-        if (getCredential(name) != null) {
-            frames.writeString(getCredential(name).getSecret()).endLengthPrefix(0);
-        }
+        ByteWriter frames = createHello(name);
         int prefixOffset = type.beginFrame(frames);
         frames.writeVarLong(1).writeVarLong(0).writeVarLong(100).writeBytes(new byte[4]);
         frames.endLengthPrefix(prefixOffset);
         return RawConnection.openSocket(cluster.getPort(1), frames);
+    }
+
+    /** Node 3 has one shard, which holds every partition. */
+    private static ByteReader readOutcomeAsOtherStream(int partition, byte[] streamId) throws IOException {
+        ByteWriter frames = createHello("other-stream");
+        int prefixOffset = FrameType.READ_OUTCOME.beginFrame(frames);
+        PackedText.write(
+                frames.writeVarLong(1)
+                        .writeVarLong(partition)
+                        .writeVarLong(60_000)
+                        .writeBytes(new byte[2]),
+                "r2");
+        frames.writeBytes(streamId).endLengthPrefix(prefixOffset);
+        try (Socket socket = RawConnection.openSocket(cluster.getPort(3), frames)) {
+            RawConnection.readFrame(socket);
+            return RawConnection.readResponse(socket);
+        }
+    }
+
+    private static ByteWriter createHello(String name) {
+        ByteWriter frame = RawConnection.createClientHello();
+        if (getCredential(name) != null) {
+            frame.writeString(getCredential(name).getSecret()).endLengthPrefix(0);
+        }
+        return frame;
     }
 
     private static VelocityClient buildClient(String name) {
