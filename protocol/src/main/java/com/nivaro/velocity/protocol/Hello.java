@@ -12,7 +12,8 @@ public record Hello(Role role, int shardIndex) {
         PEER('P'),
         /** A node that starts asks for the cluster's metadata, which follows in the answer. */
         METADATA_COPY('M'),
-        CHECKPOINT_TRANSFER('T');
+        CHECKPOINT_TRANSFER('T'),
+        BACKUP('B');
 
         private final char code;
 

@@ -5,6 +5,9 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.server.backup.BackupServer;
+import com.nivaro.velocity.server.backup.BackupSettings;
+import com.nivaro.velocity.server.backup.NodeRestore;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
@@ -117,6 +120,7 @@ public final class Node implements AutoCloseable {
         NodeAddress self = config.layout().getNode(config.nodeId());
         NodeTls tls = config.tlsFiles() == null ? null : register(new NodeTls(config.tlsFiles(), self.host()));
         NodeIdentity identity = NodeIdentity.fromConfig(config);
+        NodeRestore.requireNoPartialRestore(config.dataDirectory());
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
         byte[] fingerprint = identity.computeClusterFingerprint();
         MetadataSnapshot snapshot = new MetadataBootstrap(config, fingerprint, tls).loadSnapshot(directory);
@@ -149,16 +153,17 @@ public final class Node implements AutoCloseable {
         StorageThreads threads =
                 register(new StorageThreads(view.getLayout().getPartitionCount(), config.shardCount()));
         CheckpointTransfers transfers = new CheckpointTransfers(context, checkpoints.partitions(), threads);
+        BackupServer backups = register(new BackupServer(() -> BackupSettings.fromConfig(config)));
         register(() -> shards.forEach(ShardThread::stopThread));
         ReplicaManager replicas = register(new ReplicaManager(
-                context, new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers), shards));
+                context, new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers, backups), shards));
         replicas.buildShards();
         register(metadata).startThread(snapshot, layout -> {
             scheduler.execute(context.addresses()::resolveAddresses);
             replicas.applyLayout(layout);
         });
         repeatTask(scheduler, replicas::requestUpdate, SLOW_TASK_INTERVAL);
-        register(new Acceptor(context, shards, metadata, transfers::serveTransfer))
+        register(new Acceptor(context, shards, metadata, transfers::serveTransfer, backups::acceptDownload))
                 .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());

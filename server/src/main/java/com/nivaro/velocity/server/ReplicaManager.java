@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.ShardThread;
@@ -42,7 +43,8 @@ final class ReplicaManager implements AutoCloseable {
             Checkpoints checkpoints,
             WriteAheadLog log,
             StorageThreads threads,
-            CheckpointTransfers transfers) {}
+            CheckpointTransfers transfers,
+            BackupServer backups) {}
 
     private interface FileTask {
         void runTask() throws IOException;
@@ -157,6 +159,7 @@ final class ReplicaManager implements AutoCloseable {
                 shard.getLog().openPartition(partition),
                 storage.threads,
                 storage.transfers,
+                storage.backups,
                 shard::executeTask);
         return new RecoveredPartition(partition, state, log, files);
     }

@@ -34,6 +34,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,7 @@ public final class Acceptor implements AutoCloseable {
     private final List<ShardThread> shards;
     private final MetadataThread metadata;
     private final Consumer<ChannelStreams> transferHandler;
+    private final Function<ByteReader, Consumer<ChannelStreams>> backupAuthorizer;
     private final EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"));
     private final int maxClientCount = computeMaxClientCount();
     private final AtomicInteger clientCount = new AtomicInteger();
@@ -67,12 +69,14 @@ public final class Acceptor implements AutoCloseable {
 
     private long nextRefusalLogNanos = System.nanoTime();
 
-    /** {@code transferHandler} must not block, and closes the streams when it is done. */
+    /** {@code transferHandler} must not block, and closes the streams when it is done. {@code backupAuthorizer} reads the rest of HELLO, and returns such a handler or throws. */
     public Acceptor(
             NetworkContext context,
             List<ShardThread> shards,
             MetadataThread metadata,
-            Consumer<ChannelStreams> transferHandler) {
+            Consumer<ChannelStreams> transferHandler,
+            Function<ByteReader, Consumer<ChannelStreams>> backupAuthorizer) {
+        this.backupAuthorizer = backupAuthorizer;
         this.context = context;
         this.shards = shards;
         this.metadata = metadata;
@@ -201,12 +205,17 @@ public final class Acceptor implements AutoCloseable {
                 }
                 case CHECKPOINT_TRANSFER -> {
                     authenticateNode(hello, rest);
-                    ChannelStreams streams = new ChannelStreams(channel, frames.takeRemainingBytes());
-                    channel.pipeline().replace(this, null, streams.createHandler());
-                    Sockets.sendBuffer(channel, NodeHello.createAcceptance());
-                    transferHandler.accept(streams);
+                    startTransfer(transferHandler);
                 }
+                case BACKUP -> startTransfer(backupAuthorizer.apply(rest));
             }
+        }
+
+        private void startTransfer(Consumer<ChannelStreams> handler) {
+            ChannelStreams streams = new ChannelStreams(channel, frames.takeRemainingBytes());
+            channel.pipeline().replace(this, null, streams.createHandler());
+            Sockets.sendBuffer(channel, NodeHello.createAcceptance());
+            handler.accept(streams);
         }
 
         private int authenticateNode(Hello hello, ByteReader rest) {

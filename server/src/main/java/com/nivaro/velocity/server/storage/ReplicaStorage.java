@@ -1,11 +1,13 @@
 package com.nivaro.velocity.server.storage;
 
+import com.nivaro.velocity.engine.BackupStorage;
 import com.nivaro.velocity.engine.PartitionStorage;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.CheckpointCut;
 import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
 import com.nivaro.velocity.storage.checkpoint.DiskFullException;
 import java.io.IOException;
@@ -28,6 +30,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final StorageThreads threads;
     private final CheckpointTransfers transfers;
     private final Executor shardExecutor;
+    private final BackupStorage backupStorage;
 
     /** The log time before which no purge starts; the maximum while one is queued or running. */
     private volatile long nextPurgeTime;
@@ -37,12 +40,14 @@ public final class ReplicaStorage implements PartitionStorage {
             LogStorage log,
             StorageThreads threads,
             CheckpointTransfers transfers,
+            BackupServer backups,
             Executor shardExecutor) {
         this.stored = stored;
         this.log = log;
         this.threads = threads;
         this.transfers = transfers;
         this.shardExecutor = shardExecutor;
+        backupStorage = backups.createStorage(stored.partition(), stored.store(), shardExecutor);
     }
 
     @Override
@@ -109,6 +114,11 @@ public final class ReplicaStorage implements PartitionStorage {
                 nextPurgeTime = expiry.logTime() + PURGE_RETRY_DELAY.toMillis();
             }
         });
+    }
+
+    @Override
+    public BackupStorage findBackupStorage() {
+        return backupStorage;
     }
 
     private boolean tryWriteCheckpoint(LogPoint point, CheckpointCut cut) throws IOException {

@@ -1,0 +1,108 @@
+package com.nivaro.velocity.server.backup;
+
+import com.nivaro.velocity.client.NettyTransport;
+import com.nivaro.velocity.protocol.BackupTicket;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.server.network.ChannelStreams;
+import com.nivaro.velocity.server.network.NodeHello;
+import com.nivaro.velocity.server.network.NodeSocket;
+import com.nivaro.velocity.storage.checkpoint.BackupDirectory;
+import com.nivaro.velocity.storage.checkpoint.BackupReceiver;
+import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.EOFException;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** Copies the files that the nodes retain for one ticket: the nodes in parallel, and their partitions in turn. */
+final class BackupDownload {
+    private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(1);
+
+    private final BackupTicket ticket;
+    private final BackupRun.Options options;
+    private final Map<NodeAddress, BackupReceiver> receiverByNode = new HashMap<>();
+    private final Map<NodeAddress, List<Integer>> partitionsByNode = new HashMap<>();
+    private final Map<Integer, BackupReceiver.Result> resultByPartition = new ConcurrentSkipListMap<>();
+
+    BackupDownload(
+            BackupTicket ticket, List<NodeAddress> nodeByPartition, BackupDirectory target, BackupRun.Options options) {
+        this.ticket = ticket;
+        this.options = options;
+        for (int partition = 0; partition < nodeByPartition.size(); partition++) {
+            NodeAddress node = nodeByPartition.get(partition);
+            partitionsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(partition);
+            receiverByNode.computeIfAbsent(node, _ -> new BackupReceiver(target, options.bytesPerSecond()));
+        }
+    }
+
+    /** Returns the result of each partition. If a node fails the others finish, so that a retry has less to copy. */
+    List<BackupReceiver.Result> downloadFiles(Runnable progressListener) throws IOException, InterruptedException {
+        EventLoopGroup loops = NettyTransport.createEventLoopGroup(
+                Math.min(partitionsByNode.size(), Runtime.getRuntime().availableProcessors()),
+                new DefaultThreadFactory("backup", true));
+        ExecutorService pool = Executors.newCachedThreadPool();
+        try {
+            List<Future<?>> tasks = new ArrayList<>();
+            partitionsByNode.forEach(
+                    (node, partitions) -> tasks.add(pool.submit(() -> downloadPartitions(loops, node, partitions))));
+            pool.shutdown();
+            while (!pool.awaitTermination(PROGRESS_INTERVAL.toMillis(), TimeUnit.MILLISECONDS)) {
+                progressListener.run();
+            }
+            BackgroundTasks.requireSuccess(tasks);
+            return List.copyOf(resultByPartition.values());
+        } finally {
+            pool.shutdownNow();
+            pool.close();
+            loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    long getCopiedBytes() {
+        return receiverByNode.values().stream()
+                .mapToLong(BackupReceiver::getCopiedBytes)
+                .sum();
+    }
+
+    long getReusedBytes() {
+        return receiverByNode.values().stream()
+                .mapToLong(BackupReceiver::getReusedBytes)
+                .sum();
+    }
+
+    private NodeAddress downloadPartitions(EventLoopGroup loops, NodeAddress node, List<Integer> partitions)
+            throws IOException {
+        BackupReceiver receiver = Objects.requireNonNull(receiverByNode.get(node));
+        for (int partition : partitions) {
+            try (ChannelStreams streams = ChannelStreams.connect(loops, node, options.tls())) {
+                ByteWriter hello = new ByteWriter();
+                int prefixOffset = FrameType.HELLO.beginFrame(hello);
+                new Hello(Hello.Role.BACKUP, 0).write(hello);
+                ticket.write(hello).writeVarLong(partition).endLengthPrefix(prefixOffset);
+                streams.getOutput().write(hello.toByteArray());
+                NodeHello.requireAcceptance(NodeSocket.readFrame(streams.getInput(), NodeHello.MAX_FRAME_BYTES));
+                resultByPartition.put(
+                        partition, receiver.receivePartition(partition, streams.getInput(), streams.getOutput()));
+            } catch (IOException | MalformedDataException failure) {
+                String cause = failure instanceof EOFException ? "the connection was closed" : failure.toString();
+                throw new IOException(
+                        "cannot copy partition=%d from node id=%d: %s".formatted(partition, node.id(), cause), failure);
+            }
+        }
+        return node;
+    }
+}

@@ -1,0 +1,155 @@
+package com.nivaro.velocity.server.backup;
+
+import com.nivaro.velocity.client.ClientTls;
+import com.nivaro.velocity.client.ClusterStatus;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.BackupStep;
+import com.nivaro.velocity.protocol.BackupTicket;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.storage.checkpoint.BackupCatalog;
+import com.nivaro.velocity.storage.checkpoint.BackupDirectory;
+import com.nivaro.velocity.storage.checkpoint.BackupReceiver;
+import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import com.nivaro.velocity.storage.checkpoint.DiskFullException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Takes one backup of a running cluster. After a node's failure it starts over, and keeps the files copied so far. */
+public final class BackupRun {
+    private static final int MAX_ATTEMPT_COUNT = 5;
+    private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(1);
+    private static final SecureRandom RANDOM = new SecureRandom();
+
+    private final VelocityClient client;
+    private final BackupDirectory target;
+    private final Options options;
+    private long copiedBytes;
+
+    /**
+     * The settings of a run.
+     *
+     * @param bytesPerSecond the limit for each node
+     * @param progressListener receives messages for an operator
+     */
+    public record Options(@Nullable ClientTls tls, long bytesPerSecond, Consumer<String> progressListener) {}
+
+    /** A complete backup, and the bytes that were copied for it. */
+    public record Result(BackupSummary backup, long copiedBytes) {}
+
+    public BackupRun(VelocityClient client, Path targetDirectory, Options options) {
+        this.client = client;
+        target = new BackupDirectory(targetDirectory);
+        this.options = options;
+    }
+
+    public Result takeBackup() throws IOException, InterruptedException {
+        try (var _ = target.lockDirectory()) {
+            requireSameCluster();
+            for (int attemptNumber = 1; ; attemptNumber++) {
+                try {
+                    return new Result(BackupSummary.fromCatalog(attemptBackup()), copiedBytes);
+                } catch (IOException | VelocityException failure) {
+                    if (failure instanceof IOException cause && DiskFullException.isDiskFull(cause)) {
+                        throw new IOException(
+                                "%s is full; free space, for example with `velocity backup prune`, and repeat the command"
+                                        .formatted(target.root()),
+                                failure);
+                    }
+                    if (attemptNumber == MAX_ATTEMPT_COUNT || !isRetryable(failure)) {
+                        throw failure;
+                    }
+                    options.progressListener().accept("retrying: " + failure.getMessage());
+                    Thread.sleep(FIRST_RETRY_DELAY.multipliedBy(1L << (attemptNumber - 1)));
+                }
+            }
+        }
+    }
+
+    /** A node that has lost its replica of a partition refuses it as invalid. */
+    private static boolean isRetryable(Exception failure) {
+        return !(failure instanceof VelocityException refusal)
+                || refusal.getCode().isRetryable()
+                || refusal.getCode() == ErrorCode.INVALID_INPUT;
+    }
+
+    /** Pruning keeps the newest backups, so it could delete all those of one cluster in a shared directory. */
+    private void requireSameCluster() throws IOException {
+        UUID clusterId = client.getLayout().getClusterId();
+        for (String id : target.listIds().reversed()) {
+            try {
+                UUID storedClusterId = target.readCatalog(id).clusterId();
+                if (!storedClusterId.equals(clusterId)) {
+                    throw new IOException("%s holds backups of cluster_id=%s; use another directory for cluster_id=%s"
+                            .formatted(target.root(), storedClusterId, clusterId));
+                }
+                return;
+            } catch (DamagedStoreException damage) {
+                options.progressListener().accept("warning: " + damage.getMessage());
+            }
+        }
+    }
+
+    private BackupCatalog attemptBackup() throws IOException, InterruptedException {
+        ClusterStatus status = getResult(client.getStatusAsync(STATUS_TIMEOUT));
+        ClusterLayout layout = client.getLayout();
+        List<Integer> nodeIds = BackupSources.chooseNodes(status, layout.getPartitionCount(), target.readSources());
+        target.writeSources(nodeIds);
+        BackupTicket ticket = new BackupTicket(RANDOM.nextLong(), RANDOM.nextLong());
+        runStep(ticket, BackupStep.PREPARE, nodeIds);
+        runStep(ticket, BackupStep.BEGIN, nodeIds);
+        runStep(ticket, BackupStep.END_DELIVERIES, nodeIds);
+        Instant cutTime = Instant.ofEpochMilli(System.currentTimeMillis());
+        runStep(ticket, BackupStep.END_WRITES, nodeIds);
+        long totalBytes = runStep(ticket, BackupStep.END_BINDINGS, nodeIds);
+
+        var download =
+                new BackupDownload(ticket, nodeIds.stream().map(layout::getNode).toList(), target, options);
+        List<BackupReceiver.Result> results;
+        try {
+            results = download.downloadFiles(() -> options.progressListener()
+                    .accept("%d of %d MiB, of which %d MiB were already in the target"
+                            .formatted(
+                                    (download.getCopiedBytes() + download.getReusedBytes()) >> 20,
+                                    totalBytes >> 20,
+                                    download.getReusedBytes() >> 20)));
+        } finally {
+            copiedBytes += download.getCopiedBytes();
+        }
+        var catalog = new BackupCatalog(
+                layout.getClusterId(),
+                cutTime,
+                results.getFirst().settings(),
+                results.stream().map(BackupReceiver.Result::files).toList());
+        target.commitBackup(catalog);
+        return catalog;
+    }
+
+    private long runStep(BackupTicket ticket, BackupStep step, List<Integer> nodeIds)
+            throws IOException, InterruptedException {
+        return getResult(client.runBackupStepAsync(ticket, step, nodeIds, STEP_TIMEOUT));
+    }
+
+    private static <T> T getResult(Future<T> future) throws IOException, InterruptedException {
+        try {
+            return future.get();
+        } catch (ExecutionException exception) {
+            if (exception.getCause() instanceof VelocityException refusal) {
+                throw refusal;
+            }
+            throw new IOException(exception);
+        }
+    }
+}

@@ -1,0 +1,240 @@
+package com.nivaro.velocity.server.backup;
+
+import com.nivaro.velocity.engine.BackupStorage;
+import com.nivaro.velocity.protocol.BackupTicket;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.network.ChannelStreams;
+import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.storage.checkpoint.BackupSnapshot;
+import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import java.io.FilterOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Retains a node's files for the backups in progress, and serves their download. Thread-safe. */
+public final class BackupServer implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BackupServer.class);
+
+    /** Retained files keep the disk space that compactions would free, so abandoned ones must not stay long. */
+    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+
+    private static final int MAX_BACKUP_COUNT = 2;
+    private static final int QUEUE_CAPACITY = 2 * Limits.MAX_PARTITION_COUNT;
+
+    /** The files of one attempt at a backup. */
+    private static final class RetainedFiles {
+        final Map<Integer, BackupSnapshot> snapshotByPartition = new HashMap<>();
+        long lastUseNanos = System.nanoTime();
+    }
+
+    private interface StorageTask {
+        long runTask() throws IOException;
+    }
+
+    private final Supplier<BackupSettings> settings;
+    private final ExecutorService storagePool =
+            NodeThreads.createPool(NodeThreads.createLowPriorityFactory("backup-files"), 1, QUEUE_CAPACITY);
+    private final ExecutorService sendPool = NodeThreads.createPool(
+            NodeThreads.createLowPriorityFactory("backup-send"), MAX_BACKUP_COUNT, MAX_BACKUP_COUNT);
+
+    private final ScheduledExecutorService expiryThread =
+            Executors.newSingleThreadScheduledExecutor(NodeThreads.createLowPriorityFactory("backup-expiry"));
+
+    /** Oldest first. Guarded by this object's monitor. */
+    private final SequencedMap<BackupTicket, RetainedFiles> filesByTicket = new LinkedHashMap<>();
+
+    private volatile boolean isClosing;
+
+    public BackupServer(Supplier<BackupSettings> settings) {
+        this.settings = settings;
+        var _ = expiryThread.scheduleWithFixedDelay(
+                () -> deleteSnapshots(removeExpiredSnapshots()), 1, 1, TimeUnit.MINUTES);
+    }
+
+    /** Returns the access of one replica, whose callbacks run on {@code shardExecutor}. */
+    public BackupStorage createStorage(int partition, PartitionStore store, Executor shardExecutor) {
+        return new BackupStorage() {
+            @Override
+            public void retainCheckpoint(BackupTicket ticket, long minimumIndex, LongConsumer callback) {
+                submitTask(callback, () -> {
+                    deleteSnapshots(addSnapshot(ticket, partition, store.createBackupSnapshot(minimumIndex)));
+                    return 0;
+                });
+            }
+
+            @Override
+            public void storeEntries(BackupTicket ticket, List<byte[]> chunks, LongConsumer callback) {
+                submitTask(callback, () -> {
+                    BackupSnapshot snapshot = findSnapshot(ticket, partition);
+                    return snapshot == null ? FAILED : snapshot.addEntries(chunks);
+                });
+            }
+
+            private void submitTask(LongConsumer callback, StorageTask task) {
+                LongConsumer completion = result -> shardExecutor.execute(() -> callback.accept(result));
+                try {
+                    storagePool.execute(() -> completion.accept(runTask(partition, task)));
+                } catch (RejectedExecutionException exception) {
+                    completion.accept(FAILED);
+                }
+            }
+        };
+    }
+
+    /**
+     * Reads the ticket and the partition that follow HELLO, and returns the handler of the connection's streams.
+     *
+     * @throws VelocityException unless the node retains those files
+     */
+    public Consumer<ChannelStreams> acceptDownload(ByteReader hello) {
+        BackupTicket ticket = BackupTicket.read(hello);
+        int partition = hello.readVarInt();
+        if (findSnapshot(ticket, partition) == null) {
+            throw new VelocityException(
+                    ErrorCode.NOT_FOUND,
+                    "the node retains no files of partition=%d for this backup".formatted(partition));
+        }
+        return streams -> {
+            try {
+                sendPool.execute(() -> {
+                    try (streams) {
+                        runTask(partition, () -> sendSnapshot(ticket, partition, streams));
+                    }
+                });
+            } catch (RejectedExecutionException exception) {
+                streams.close();
+            }
+        };
+    }
+
+    /** Leaves the retained files to the next start, which deletes them. */
+    @Override
+    public void close() {
+        isClosing = true;
+        List<ExecutorService> pools = List.of(storagePool, sendPool, expiryThread);
+        pools.forEach(ExecutorService::shutdownNow);
+        pools.forEach(ExecutorService::close);
+    }
+
+    private long sendSnapshot(BackupTicket ticket, int partition, ChannelStreams streams) throws IOException {
+        BackupSnapshot snapshot = removeSnapshot(ticket, partition);
+        if (snapshot == null) {
+            return BackupStorage.FAILED;
+        }
+        // A long download keeps the files of the backup's other partitions from expiring.
+        OutputStream output = new FilterOutputStream(streams.getOutput()) {
+            @Override
+            public void write(byte[] bytes, int offset, int length) throws IOException {
+                recordUse(ticket);
+                out.write(bytes, offset, length);
+            }
+        };
+        try {
+            snapshot.sendFiles(streams.getInput(), output, settings.get().encode());
+            return 0;
+        } finally {
+            snapshot.deleteFiles();
+        }
+    }
+
+    private long runTask(int partition, StorageTask task) {
+        try {
+            return task.runTask();
+        } catch (IOException | MalformedDataException failure) {
+            if (failure instanceof DamagedStoreException && !isClosing) {
+                FatalErrors.haltProcess(Thread.currentThread(), failure);
+            }
+            LOGGER.warn("the backup of partition {} failed: {}", partition, failure.toString());
+            return BackupStorage.FAILED;
+        }
+    }
+
+    /** Returns the snapshots that the new one displaces. */
+    private synchronized List<BackupSnapshot> addSnapshot(BackupTicket ticket, int partition, BackupSnapshot snapshot) {
+        List<BackupSnapshot> displaced = new ArrayList<>();
+        BackupSnapshot previous = filesByTicket
+                .computeIfAbsent(ticket, _ -> new RetainedFiles())
+                .snapshotByPartition
+                .put(partition, snapshot);
+        if (previous != null) {
+            displaced.add(previous);
+        }
+        if (filesByTicket.size() > MAX_BACKUP_COUNT) {
+            displaced.addAll(filesByTicket
+                    .pollFirstEntry()
+                    .getValue()
+                    .snapshotByPartition
+                    .values());
+        }
+        return displaced;
+    }
+
+    private synchronized @Nullable BackupSnapshot findSnapshot(BackupTicket ticket, int partition) {
+        RetainedFiles files = filesByTicket.get(ticket);
+        return files == null ? null : files.snapshotByPartition.get(partition);
+    }
+
+    private synchronized @Nullable BackupSnapshot removeSnapshot(BackupTicket ticket, int partition) {
+        RetainedFiles files = filesByTicket.get(ticket);
+        BackupSnapshot snapshot = files == null ? null : files.snapshotByPartition.remove(partition);
+        if (files != null && files.snapshotByPartition.isEmpty()) {
+            filesByTicket.remove(ticket);
+        }
+        return snapshot;
+    }
+
+    private synchronized void recordUse(BackupTicket ticket) {
+        RetainedFiles files = filesByTicket.get(ticket);
+        if (files != null) {
+            files.lastUseNanos = System.nanoTime();
+        }
+    }
+
+    private synchronized List<BackupSnapshot> removeExpiredSnapshots() {
+        List<BackupSnapshot> expired = new ArrayList<>();
+        for (Iterator<RetainedFiles> iterator = filesByTicket.values().iterator(); iterator.hasNext(); ) {
+            RetainedFiles files = iterator.next();
+            if (System.nanoTime() - files.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
+                expired.addAll(files.snapshotByPartition.values());
+                iterator.remove();
+            }
+        }
+        return expired;
+    }
+
+    private static void deleteSnapshots(List<BackupSnapshot> snapshots) {
+        for (BackupSnapshot snapshot : snapshots) {
+            try {
+                snapshot.deleteFiles();
+            } catch (IOException failure) {
+                LOGGER.warn("cannot delete the retained files of a backup: {}", failure.toString());
+            }
+        }
+    }
+}

@@ -1,0 +1,187 @@
+package com.nivaro.velocity.server.backup;
+
+import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.BackupEntries;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.RestoredReplicas;
+import com.nivaro.velocity.server.config.ConfigException;
+import com.nivaro.velocity.server.config.DataDirectory;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.metadata.MetadataSnapshot;
+import com.nivaro.velocity.server.storage.NodeRecovery;
+import com.nivaro.velocity.server.storage.StoredPartition;
+import com.nivaro.velocity.storage.checkpoint.BackupCatalog;
+import com.nivaro.velocity.storage.checkpoint.BackupDirectory;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
+import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.checkpoint.Directories;
+import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.wal.MarkerFile;
+import com.nivaro.velocity.storage.wal.ShardLog;
+import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Consumer;
+
+/** Fills the data directory of one node of a new cluster from a backup. Every replica gets the same state. */
+public final class NodeRestore {
+    /** Exists in the data directory for as long as its content is incomplete. */
+    private static final String MARKER_NAME = "restore-incomplete";
+
+    /** Each thread holds the windows of one partition in memory. */
+    private static final int THREAD_COUNT = 4;
+
+    /** No request competes for the disk. */
+    private static final CheckpointOptions STORAGE_OPTIONS = new CheckpointOptions(64L << 20, 1, 1L << 40, 1L << 40);
+
+    private static final long CLUSTER_ID_SUFFIX_MASK = (1L << 48) - 1;
+
+    private final BackupDirectory source;
+    private final BackupCatalog catalog;
+    private final BackupSettings settings;
+
+    NodeRestore(BackupDirectory source, BackupCatalog catalog) {
+        this.source = source;
+        this.catalog = catalog;
+        settings = BackupSettings.decode(catalog.settings());
+    }
+
+    /** Throws {@link ConfigException} if a restore into {@code dataDirectory} has started but not finished. */
+    public static void requireNoPartialRestore(Path dataDirectory) {
+        if (Files.exists(dataDirectory.resolve(MARKER_NAME))) {
+            throw new ConfigException("data_directory %s holds an unfinished restore; run `velocity restore` again"
+                    .formatted(dataDirectory));
+        }
+    }
+
+    /** Returns a random id whose last group names the backup, so that one cluster cannot be made of two backups. */
+    public UUID createClusterId() {
+        UUID random = UUID.randomUUID();
+        return new UUID(
+                random.getMostSignificantBits(),
+                (random.getLeastSignificantBits() & ~CLUSTER_ID_SUFFIX_MASK) | getClusterIdSuffix());
+    }
+
+    public BackupSummary getSummary() {
+        return BackupSummary.fromCatalog(catalog);
+    }
+
+    public String getSchemaText() {
+        return settings.schemaText();
+    }
+
+    /** Refuses a directory with content, except for that of an unfinished restore. */
+    public void restoreNode(NodeConfig config, Consumer<String> progressListener) throws IOException {
+        requireMatchingConfig(config);
+        for (int partition : config.getPartitions()) {
+            source.requireFiles(catalog, partition);
+        }
+        Path marker = Files.createDirectories(config.dataDirectory()).resolve(MARKER_NAME);
+        if (!Files.exists(marker)) {
+            requireEmptyDirectory(config.dataDirectory());
+            Files.createFile(marker);
+            DirectFiles.syncPath(config.dataDirectory());
+        }
+        try (DataDirectory directory = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
+            Directories.deleteRecursively(directory.getStateDirectory());
+            Directories.deleteRecursively(directory.getLogDirectory());
+            try (var storage = new CheckpointStorage(directory.getStateDirectory(), STORAGE_OPTIONS)) {
+                initializeLog(config, directory, restorePartitions(config, storage, progressListener));
+            }
+            Files.delete(marker);
+            DirectFiles.syncPath(config.dataDirectory());
+        }
+    }
+
+    private long getClusterIdSuffix() {
+        return catalog.cutTime().toEpochMilli() & CLUSTER_ID_SUFFIX_MASK;
+    }
+
+    private void requireMatchingConfig(NodeConfig config) {
+        if (config.layout().getPartitionCount() != catalog.getPartitionCount()) {
+            throw new ConfigException("the backup has partition_count=%d, but the configuration has %d"
+                    .formatted(catalog.getPartitionCount(), config.layout().getPartitionCount()));
+        }
+        settings.requireMatch(config);
+        if (config.joins()) {
+            throw new ConfigException("a restore makes a new cluster, so the configuration must not have join: true");
+        }
+        UUID clusterId = config.layout().getClusterId();
+        if (clusterId.equals(catalog.clusterId())
+                || (clusterId.getLeastSignificantBits() & CLUSTER_ID_SUFFIX_MASK) != getClusterIdSuffix()) {
+            throw new ConfigException(
+                    ("cluster_id=%s was not made for backup id=%s. If no node has been restored yet, set"
+                                    + " `cluster_id: %s` on every node; otherwise give --id of the backup that the others used")
+                            .formatted(clusterId, catalog.getId(), createClusterId()));
+        }
+    }
+
+    private static void requireEmptyDirectory(Path directory) throws IOException {
+        if (Directories.listChildren(directory).stream().anyMatch(child -> !child.endsWith("lost+found"))) {
+            throw new ConfigException(
+                    "data_directory %s is not empty; a restore never overwrites data".formatted(directory));
+        }
+    }
+
+    private Map<Integer, StoredPartition> restorePartitions(
+            NodeConfig config, CheckpointStorage storage, Consumer<String> progressListener) throws IOException {
+        Map<Integer, StoredPartition> partitions = new ConcurrentHashMap<>();
+        List<Future<?>> tasks = new ArrayList<>();
+        try (ExecutorService pool = Executors.newFixedThreadPool(THREAD_COUNT)) {
+            for (int partition : config.getPartitions()) {
+                tasks.add(pool.submit(() -> {
+                    partitions.put(partition, restorePartition(config, storage, partition));
+                    progressListener.accept("node %d: restored partition %d".formatted(config.nodeId(), partition));
+                    return partition;
+                }));
+            }
+        }
+        BackgroundTasks.requireSuccess(tasks);
+        return partitions;
+    }
+
+    private StoredPartition restorePartition(NodeConfig config, CheckpointStorage storage, int partition)
+            throws IOException {
+        var stored = new StoredPartition(
+                partition, catalog.getPartitionCount(), config.schema(), storage.openPartition(partition));
+        source.restoreCheckpoint(catalog, partition, stored.store());
+        RestoredCheckpoint checkpoint = stored.restoreCheckpoint();
+        LogPoint point = checkpoint.point();
+        try (PartitionState state = checkpoint.state()) {
+            source.readEntries(catalog, partition, chunk -> BackupEntries.replayChunk(chunk, point.index(), state));
+            BackupEntries.markRestored(catalog.cutTime().toEpochMilli(), state);
+            // The empty configuration replaces the members of the old cluster by the initial voters of the new one.
+            var restoredPoint = new LogPoint(
+                    point.index() + 1, Math.max(point.epoch(), state.getEpoch()), LogPoint.EMPTY.configuration());
+            stored.store().writeCheckpoint(restoredPoint, state.beginCheckpoint());
+        }
+        return stored;
+    }
+
+    private static void initializeLog(
+            NodeConfig config, DataDirectory directory, Map<Integer, StoredPartition> partitions) throws IOException {
+        var checkpoints = new NodeRecovery.Checkpoints(partitions, Map.of());
+        var metadata = new MetadataSnapshot(LogPoint.EMPTY, config.createInitialMetadata());
+        try (WriteAheadLog log = NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, metadata)) {
+            ShardLog shard = log.openShard(Runnable::run, () -> {});
+            partitions.forEach((partition, stored) -> RestoredReplicas.initializeLog(
+                    shard.openPartition(partition),
+                    Objects.requireNonNull(stored.store().getCheckpoint()).point()));
+            shard.submitBatch();
+        }
+        // Without its marker, the node compares its disk with those of its peers when it starts.
+        Files.deleteIfExists(MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()));
+    }
+}
