@@ -17,19 +17,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stored value per key. It is identified by what it computes, not by the name or the index of an aggregate: equal
- * aggregates share a column, and {@code avg} is a sum and a count.
+ * aggregates share a column, also across two schemas, and {@code avg} is a sum and a count.
  *
  * @param field null for a count
  */
-record Column(
-        AggregateFunction function, @Nullable FieldDefinition field, Condition condition, TimeWindow window, int cap) {
+record Column(AggregateFunction function, @Nullable Field field, Condition condition, TimeWindow window, int cap) {
     private static final long MAX_REPLAYED_MILLIS = TimeUnit.DAYS.toMillis(1);
 
     /** A filter can leave little state for many inputs, so its inputs are replayed over a shorter time. */
     private static final long MAX_REPLAYED_MILLIS_WITH_CONDITION = TimeUnit.HOURS.toMillis(1);
 
+    /** The properties of a field that affect a column. */
+    record Field(int id, boolean isText, boolean mutable) {}
+
     /** Selects the events that match {@code filter} and have {@code requiredField}, each unless it is null. */
-    record Condition(@Nullable EventFilter filter, @Nullable FieldDefinition requiredField) {
+    record Condition(@Nullable EventFilter filter, @Nullable Field requiredField) {
         static final Condition ALWAYS = new Condition(null, null);
 
         boolean matches(AggregatedEvent event) {
@@ -44,11 +46,12 @@ record Column(
 
     /** Returns the sum and the count for {@code avg}, and otherwise one column. */
     static List<Column> listColumns(AggregateDefinition aggregate) {
-        FieldDefinition field = aggregate.field();
+        FieldDefinition definition = aggregate.field();
+        Field field = definition == null ? null : new Field(definition.id(), definition.isText(), definition.mutable());
         boolean skipsAbsentValue = aggregate.function() != AggregateFunction.SUM
-                && field != null
-                && !field.required()
-                && !field.hasDefault();
+                && definition != null
+                && !definition.required()
+                && !definition.hasDefault();
         Condition condition = new Condition(aggregate.filter(), skipsAbsentValue ? field : null);
         if (aggregate.function() != AggregateFunction.AVG) {
             return List.of(new Column(aggregate.function(), field, condition, aggregate.window(), aggregate.cap()));
@@ -84,7 +87,7 @@ record Column(
         };
     }
 
-    FieldDefinition getField() {
+    Field getField() {
         return Objects.requireNonNull(field);
     }
 }

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.Column.Condition;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Limits;
@@ -142,7 +141,7 @@ final class Operands {
     }
 
     private int findOperand(Column column) {
-        FieldDefinition field = column.field();
+        Column.Field field = column.field();
         return field == null
                 ? numberFieldIds.length
                 : Arrays.binarySearch(field.isText() ? textFieldIds : numberFieldIds, field.id());

@@ -22,7 +22,8 @@ import java.util.UUID;
  * random UUID ids, skewed cards and a merchant with 5% of the traffic. The first half of the events fills the window
  * and the second half is measured. The command is in {@code journal/secondary-keys.md}.
  *
- * <p>Arguments: {@code owner} or {@code follower}, the event count and the number of appends per entry.
+ * <p>Arguments: {@code owner} or {@code follower}, the event count, the number of appends per entry, and
+ * optionally {@code fraud-rules} for that example, with a country and a device per card.
  */
 final class ApplyBenchmark implements AnswerSink {
     private static final int PARTITION_COUNT = 3;
@@ -50,12 +51,17 @@ final class ApplyBenchmark implements AnswerSink {
     private final ByteWriter answers = new ByteWriter();
     private final ByteReader reader = new ByteReader();
     private final ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    private final boolean hasFraudRules;
     private long phaseStartNanos;
     private long applyHeapBytes;
     private long entryBytes;
 
+    private ApplyBenchmark(boolean hasFraudRules) {
+        this.hasFraudRules = hasFraudRules;
+    }
+
     public static void main(String[] arguments) {
-        new ApplyBenchmark()
+        new ApplyBenchmark(arguments.length > 3 && arguments[3].equals("fraud-rules"))
                 .runBenchmark(
                         arguments[0].equals("owner"), Long.parseLong(arguments[1]), Integer.parseInt(arguments[2]));
     }
@@ -74,7 +80,7 @@ final class ApplyBenchmark implements AnswerSink {
     }
 
     private void runBenchmark(boolean isOwner, long eventCount, int appendsPerEntry) {
-        Schema schema = Requests.loadExampleSchema();
+        Schema schema = hasFraudRules ? Requests.loadSchema("fraud-rules.yaml") : Requests.loadExampleSchema();
         Arrays.setAll(states, partition -> new PartitionState(schema, partition, PARTITION_COUNT, partition, null));
         long halfEntryCount = eventCount / appendsPerEntry / 2;
         for (long index = 0; index < 2 * halfEntryCount; index++) {
@@ -166,10 +172,11 @@ final class ApplyBenchmark implements AnswerSink {
         requests.writeVarLong(0).writeBoolean(true);
         PackedText.write(requests, new UUID(random.nextLong(), random.nextLong()).toString());
         int cardOffset = requests.getSize();
+        long card;
         do {
             requests.truncate(cardOffset);
             // A sensitive value reaches a node as a hash in the form of a UUID.
-            long card = drawSkewedRank(CARD_COUNT);
+            card = drawSkewedRank(CARD_COUNT);
             PackedText.write(requests, new UUID(card, card * 0x9E3779B97F4A7C15L).toString());
         } while (ClusterLayout.findPartition(
                         requests.getArray(), cardOffset, requests.getSize() - cardOffset, PARTITION_COUNT)
@@ -178,6 +185,10 @@ final class ApplyBenchmark implements AnswerSink {
         PackedText.write(
                 requests.writeVarLong(3), "m" + (random.nextInt(20) == 0 ? 0 : drawSkewedRank(MERCHANT_COUNT)));
         requests.writeVarLong(4).writeSignedVarLong((long) Math.exp(8 + random.nextGaussian()));
+        if (hasFraudRules) {
+            PackedText.write(requests.writeVarLong(7), "c" + card % 50);
+            PackedText.write(requests.writeVarLong(9), "d" + card);
+        }
     }
 
     /** Approximates a Zipf distribution with exponent 0.5. */

@@ -17,8 +17,12 @@ import org.jspecify.annotations.Nullable;
 /** Encodes request bodies by name, without validating them. */
 record Requests(Schema schema, int streamId) {
     static Schema loadExampleSchema() {
+        return loadSchema("payments.yaml");
+    }
+
+    static Schema loadSchema(String exampleName) {
         try {
-            return Schema.parse(Files.readString(Path.of("../examples/payments.yaml")), "payments.yaml");
+            return Schema.parse(Files.readString(Path.of("../examples", exampleName)), exampleName);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.schema;
 
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code where} condition of an aggregate.
@@ -18,5 +19,15 @@ public record EventFilter(String source, Expression condition, List<FieldDefinit
 
     public boolean readsMutableField() {
         return fields.stream().anyMatch(FieldDefinition::mutable);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof EventFilter filter && source.equals(filter.source);
+    }
+
+    @Override
+    public int hashCode() {
+        return source.hashCode();
     }
 }

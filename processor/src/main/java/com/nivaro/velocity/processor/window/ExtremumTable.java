@@ -8,6 +8,8 @@ import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
  * one. The entries are therefore monotonic, and the result is the oldest that has not expired.
  */
 public final class ExtremumTable extends AggregateTable {
+    private static final int MAX_LINEAR_STEPS = 8;
+
     private final boolean isMaximum;
 
     public ExtremumTable(TimeWindow window, boolean isMaximum) {
@@ -21,10 +23,8 @@ public final class ExtremumTable extends AggregateTable {
         if (later != NONE && dominates(getWord(later, 1), entry[1])) {
             return;
         }
-        for (long earlier = entries.findFloor(entry[0]);
-                earlier != NONE && dominates(entry[1], getWord(earlier, 1));
-                earlier = entries.findFloor(entry[0])) {
-            entries.removeEntry(earlier);
+        if (isDominatedAt(entry[0])) {
+            entries.removeRange(findFirstDominatedTime(), entry[0]);
         }
         entries.putEntry(entry);
     }
@@ -33,6 +33,33 @@ public final class ExtremumTable extends AggregateTable {
     void computeResult(long cutoff, long[] results, int resultIndex) {
         results[resultIndex] = getWord(findFirstEntry(cutoff + 1), 1);
         results[resultIndex + 1] = 1;
+    }
+
+    /** Returns whether {@link #entry} dominates the last entry at or before {@code time}. */
+    private boolean isDominatedAt(long time) {
+        long earlier = entries.findFloor(time);
+        return earlier != NONE && dominates(entry[1], getWord(earlier, 1));
+    }
+
+    /** Steps over the first few dominated entries, and then bisects, because one value can dominate millions. */
+    private long findFirstDominatedTime() {
+        long high = getWord(entries.findFloor(entry[0]), 0);
+        for (int stepCount = 0; stepCount < MAX_LINEAR_STEPS; stepCount++) {
+            if (!isDominatedAt(high - 1)) {
+                return high;
+            }
+            high = getWord(entries.findFloor(high - 1), 0);
+        }
+        long low = getWord(findFirstEntry(Long.MIN_VALUE), 0);
+        while (low < high) {
+            long middle = (low + high) >>> 1;
+            if (isDominatedAt(middle)) {
+                high = middle;
+            } else {
+                low = middle + 1;
+            }
+        }
+        return high;
     }
 
     private boolean dominates(long value, long other) {

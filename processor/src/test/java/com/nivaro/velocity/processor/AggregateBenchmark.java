@@ -1,0 +1,116 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
+
+/**
+ * Measures the memory per card of {@code examples/fraud-rules.yaml}, and the CPU time of each function on one key as
+ * it grows to four million entries. The command is in {@code journal/aggregates.md}.
+ */
+final class AggregateBenchmark {
+    private static final long START_TIME = 1_700_000_000_000L;
+    private static final int CARD_COUNT = 1_000_000;
+    private static final long HOUR = 3_600_000;
+
+    private final SplittableRandom random = new SplittableRandom(1);
+    private final ByteWriter input = new ByteWriter();
+    private final ByteReader reader = new ByteReader();
+    private final WindowOperation operation = new WindowOperation();
+
+    public static void main(String[] arguments) {
+        AggregateBenchmark benchmark = new AggregateBenchmark();
+        KeyDefinition card =
+                Requests.loadSchema("fraud-rules.yaml").getStreams().getFirst().getPrimaryKey();
+        benchmark.measureMemory(card, 1, 0);
+        benchmark.measureMemory(card, 1, 2 * HOUR);
+        benchmark.measureMemory(card, 5, 0);
+        benchmark.measureMemory(card, 5, 48 * HOUR);
+        for (String function : List.of("sum", "min", "count_distinct, cap: 10000000", "first", "last")) {
+            for (int eventCount : List.of(1_000_000, 1000, 4_000_000)) {
+                benchmark.measureHotKey(function, eventCount);
+            }
+        }
+    }
+
+    /** A card's charges are 4 hours apart, and the last is {@code idleMillis} old. */
+    private void measureMemory(KeyDefinition card, int chargeCount, long idleMillis) {
+        try (KeyWindows windows = new KeyWindows(card, 1)) {
+            Schema schema = Requests.loadSchema("fraud-rules.yaml");
+            FieldValues values = new FieldValues(schema.getStreams().getFirst().fields());
+            byte[] fields = Requests.writeText(
+                            new ByteWriter()
+                                    .writeByte(4)
+                                    .writeSignedVarLong(2500)
+                                    .writeByte(7),
+                            "DE")
+                    .toByteArray();
+            values.loadFields(fields, 0, fields.length);
+            AggregatedEvent event = new AggregatedEvent(schema.getStreams().getFirst());
+            long time = START_TIME;
+            for (int charge = 0; charge < chargeCount; charge++) {
+                time += 4 * HOUR;
+                for (int index = 0; index < CARD_COUNT; index++) {
+                    loadKey(windows, new UUID(index, index).toString());
+                    windows.loadEvent(event.wrap(input.getArray(), 0, operation, time, values));
+                    windows.addLoadedEvent(operation, input.getArray(), time, time, false);
+                }
+            }
+            while (windows.getColumns().getStore().sweep(time + idleMillis)) {
+                Thread.onSpinWait();
+            }
+            System.out.printf(
+                    "%d charges, idle for %d h: %d B per card%n",
+                    chargeCount,
+                    idleMillis / HOUR,
+                    windows.getColumns().getStore().getAllocatedBytes() / CARD_COUNT);
+        }
+    }
+
+    /** Values rise with time, so {@code min} keeps every event. One event in ten is late by up to the whole history. */
+    private void measureHotKey(String function, int eventCount) {
+        String text = "streams: {s: {fields: {k: string, v: int}, primary_key: k, aggregates: {k: {a: "
+                + "{function: %s, field: v, window: 30d}}}}}".formatted(function);
+        Schema schema = Schema.parse(text, "benchmark");
+        try (KeyWindows windows = new KeyWindows(schema.getStreams().getFirst().getPrimaryKey(), 1)) {
+            loadKey(windows, "hot");
+            long appendNanos = measureNanos(eventCount, index -> {
+                long offset = random.nextInt(10) == 0 ? random.nextLong(index + 1) : index;
+                input.truncate(operation.keyLength);
+                input.writeVarLong(START_TIME + offset).writeSignedVarLong(offset);
+                reader.wrap(input.getArray(), operation.keyLength, input.getSize() - operation.keyLength);
+                windows.applyInput(operation, reader, START_TIME + index);
+            });
+            long readNanos = measureNanos(100_000, _ -> {
+                long asOf = START_TIME + 30 * 24 * HOUR + random.nextInt(eventCount);
+                windows.loadTotals(input.getArray(), 0, operation.keyLength, asOf);
+            });
+            System.out.printf(
+                    "%s, %d events: append %d ns, read %d ns, %d B per event%n",
+                    function,
+                    eventCount,
+                    appendNanos,
+                    readNanos,
+                    windows.getColumns().getStore().getAllocatedBytes() / eventCount);
+        }
+    }
+
+    private void loadKey(KeyWindows windows, String key) {
+        input.clear();
+        operation.keyLength = Requests.writeText(input, key).getSize();
+        operation.hash = windows.getColumns().getStore().hashKey(input.getArray(), 0, operation.keyLength);
+    }
+
+    private static long measureNanos(int callCount, LongConsumer call) {
+        long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        LongStream.range(0, callCount).forEach(call);
+        return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / callCount;
+    }
+}
