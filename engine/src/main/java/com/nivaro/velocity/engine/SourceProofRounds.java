@@ -14,7 +14,12 @@ import org.jspecify.annotations.Nullable;
  * monotonic instant at which it started.
  */
 final class SourceProofRounds {
-    private static final long REQUESTED_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    /** A round costs a message for each source, and an entry in it for each destination. */
+    private static final int ENTRIES_PER_MESSAGE = 16;
+
+    /** Bounds the share of a shard's time that requested rounds take, whatever the partition count. */
+    private static final int ENTRIES_PER_MILLISECOND = 1000;
+
     private static final long BACKGROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long ANSWERED = Long.MAX_VALUE;
@@ -27,6 +32,7 @@ final class SourceProofRounds {
     /** By source: the first round since this zone's replica last answered. */
     private final long[] unansweredRounds;
 
+    private long requestedIntervalNanos;
     private long lastStartNanos;
     private int zoneIndex;
     private int fallbackCount;
@@ -53,6 +59,10 @@ final class SourceProofRounds {
         if (replicas.isEmpty()) {
             return Shard.NO_DEADLINE;
         }
+        int entryCount = unansweredRounds.length * (ENTRIES_PER_MESSAGE + replicas.size());
+        requestedIntervalNanos = Math.min(
+                TimeUnit.MILLISECONDS.toNanos(Math.ceilDiv(entryCount, ENTRIES_PER_MILLISECOND)),
+                BACKGROUND_INTERVAL_NANOS);
         if (nowNanos >= getNextStartNanos()) {
             lastStartNanos = nowNanos;
             requested = false;
@@ -115,6 +125,6 @@ final class SourceProofRounds {
     }
 
     private long getNextStartNanos() {
-        return Shard.getNextMultiple(lastStartNanos, requested ? REQUESTED_INTERVAL_NANOS : BACKGROUND_INTERVAL_NANOS);
+        return Shard.getNextMultiple(lastStartNanos, requested ? requestedIntervalNanos : BACKGROUND_INTERVAL_NANOS);
     }
 }
