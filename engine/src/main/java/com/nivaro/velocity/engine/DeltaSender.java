@@ -3,7 +3,6 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.NodeAddress;
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -23,7 +22,6 @@ final class DeltaSender {
     private static final class Destination {
         int nodeId;
         long sentSequence;
-        long acknowledgedSequence;
         long lastProgressNanos;
         long resumeNanos;
 
@@ -38,6 +36,10 @@ final class DeltaSender {
     private final PartitionState state;
     private final EntryProposer proposer;
     private final Destination[] destinations;
+
+    /** By destination. Apart from {@link Destination}, so that a scan reads only those with unacknowledged deltas. */
+    private final long[] acknowledgedSequences;
+
     private long nextSendNanos;
     private long nextTrimNanos;
     private long scannedOffset = -1;
@@ -49,12 +51,13 @@ final class DeltaSender {
         this.state = state;
         this.proposer = proposer;
         destinations = new Destination[context.getLayout().getPartitionCount()];
+        acknowledgedSequences = new long[destinations.length];
         for (int partition = 0; partition < destinations.length; partition++) {
             Destination destination = new Destination();
             destination.nodeId =
                     context.getLayout().getPreferredOwner(partition).id();
             destination.sentSequence = state.getTrimmedSequence(partition);
-            destination.acknowledgedSequence = destination.sentSequence;
+            acknowledgedSequences[partition] = destination.sentSequence;
             destination.resumeNanos = nowNanos;
             destination.relayUntilNanos = nowNanos;
             destinations[partition] = destination;
@@ -68,8 +71,8 @@ final class DeltaSender {
         Destination destination = destinations[partition];
         // A deposed owner can hear of deltas that it has not applied.
         long delivered = Math.min(acknowledgement.deliveredSequence(), state.getLastDeltaSequence(partition));
-        if (delivered > destination.acknowledgedSequence) {
-            destination.acknowledgedSequence = delivered;
+        if (delivered > acknowledgedSequences[partition]) {
+            acknowledgedSequences[partition] = delivered;
             destination.sentSequence = Math.max(destination.sentSequence, delivered);
             destination.lastProgressNanos = nowNanos;
             destination.probing = false;
@@ -79,23 +82,21 @@ final class DeltaSender {
             return;
         }
         int ownerNodeId = acknowledgement.ownerNodeId();
-        boolean ownerReachable = context.getLayout().findNode(ownerNodeId) != null
-                && (ownerNodeId == destination.nodeId
-                        || (nowNanos >= destination.relayUntilNanos
-                                && context.messenger().isWritable(ownerNodeId)));
+        boolean ownerReachable = ownerNodeId == destination.nodeId
+                || (nowNanos >= destination.relayUntilNanos
+                        && context.getLayout().findNode(ownerNodeId) != null
+                        && context.messenger().isWritable(ownerNodeId));
         if (acknowledgement.refused()) {
-            rewind(destination, ownerReachable ? ownerNodeId : findNextHolder(partition), nowNanos);
+            rewind(partition, ownerReachable ? ownerNodeId : findNextHolder(partition), nowNanos);
         } else if (ownerReachable && ownerNodeId != destination.nodeId) {
             // Sending again keeps new batches from overtaking the relayed ones.
-            rewind(destination, ownerNodeId, nowNanos);
+            rewind(partition, ownerNodeId, nowNanos);
         }
     }
 
     void proposeTrim(long nowNanos) {
         if (trimPending && nowNanos >= nextTrimNanos) {
-            long[] sequences = new long[destinations.length];
-            Arrays.setAll(sequences, partition -> destinations[partition].acknowledgedSequence);
-            proposer.addInternalCommand(entry -> state.writeTrimCommand(sequences, entry), nowNanos);
+            proposer.addInternalCommand(entry -> state.writeTrimCommand(acknowledgedSequences, entry), nowNanos);
             trimPending = false;
             nextTrimNanos = nowNanos + TRIM_INTERVAL_NANOS;
         }
@@ -111,7 +112,7 @@ final class DeltaSender {
             allAcknowledged = true;
             for (int partition = 0; partition < destinations.length; partition++) {
                 long lastSequence = state.getLastDeltaSequence(partition);
-                if (destinations[partition].acknowledgedSequence < lastSequence) {
+                if (acknowledgedSequences[partition] < lastSequence) {
                     allAcknowledged = false;
                     sendDeltas(partition, lastSequence, nowNanos);
                 }
@@ -123,7 +124,7 @@ final class DeltaSender {
 
     private void sendDeltas(int partition, long lastSequence, long nowNanos) {
         Destination destination = destinations[partition];
-        long unacknowledgedCount = destination.sentSequence - destination.acknowledgedSequence;
+        long unacknowledgedCount = destination.sentSequence - acknowledgedSequences[partition];
         if (nowNanos < destination.resumeNanos) {
             return;
         }
@@ -132,10 +133,10 @@ final class DeltaSender {
         }
         int nodeId = destination.nodeId;
         if (!context.messenger().isWritable(nodeId)) {
-            rewind(destination, findNextHolder(partition), nowNanos);
+            rewind(partition, findNextHolder(partition), nowNanos);
         } else if (nowNanos - destination.lastProgressNanos > ACKNOWLEDGEMENT_TIMEOUT_NANOS) {
             destination.relayUntilNanos = nowNanos + RELAY_PERIOD_NANOS;
-            rewind(destination, findNextHolder(partition), nowNanos);
+            rewind(partition, findNextHolder(partition), nowNanos);
         } else if (destination.sentSequence < lastSequence
                 && unacknowledgedCount < (destination.probing ? 1 : MAX_UNACKNOWLEDGED_DELTAS)) {
             ByteWriter body = context.messenger().beginMessage(PeerMessageType.DELTA_BATCH, nodeId, partition);
@@ -152,9 +153,10 @@ final class DeltaSender {
         return holders.get((index + 1) % holders.size()).id();
     }
 
-    private static void rewind(Destination destination, int nodeId, long nowNanos) {
+    private void rewind(int partition, int nodeId, long nowNanos) {
+        Destination destination = destinations[partition];
         destination.nodeId = nodeId;
-        destination.sentSequence = destination.acknowledgedSequence;
+        destination.sentSequence = acknowledgedSequences[partition];
         destination.resumeNanos = nowNanos + RETRY_DELAY_NANOS;
         destination.probing = true;
     }

@@ -14,11 +14,17 @@ final class SecondaryFreshness implements Freshness {
     /** Covers the rounds that start while a delta is delivered, so that a read does not wait for a later one. */
     private static final int MAX_WAITING_PROOFS = 32;
 
+    private static final long NO_PROOF = Long.MAX_VALUE;
+
     private record Proof(long round, long sourceOffset, long lastSequence) {}
 
     private final SourceProofRounds rounds;
     private final PartitionState state;
     private final List<ArrayDeque<Proof>> waitingProofs = new ArrayList<>();
+
+    /** By source: the delta that its first waiting proof needs. Most sources have none, and their queues stay unread. */
+    private final long[] awaitedSequences;
+
     private final long[] confirmedRounds;
     private final long[] confirmedOffsets;
     private long confirmedRound = NEVER;
@@ -30,6 +36,8 @@ final class SecondaryFreshness implements Freshness {
         for (int source = 0; source < partitionCount; source++) {
             waitingProofs.add(new ArrayDeque<>(0));
         }
+        awaitedSequences = new long[partitionCount];
+        Arrays.fill(awaitedSequences, NO_PROOF);
         confirmedRounds = new long[partitionCount];
         Arrays.fill(confirmedRounds, NEVER);
         confirmedOffsets = new long[partitionCount];
@@ -37,6 +45,11 @@ final class SecondaryFreshness implements Freshness {
 
     void addProof(int source, long round, long sourceOffset, long lastSequence) {
         confirmSource(source);
+        confirmedAtOffset = -1;
+        if (awaitedSequences[source] == NO_PROOF && lastSequence <= state.getDeliveredSequence(source)) {
+            confirmProof(source, round, sourceOffset);
+            return;
+        }
         ArrayDeque<Proof> proofs = waitingProofs.get(source);
         // A later proof replaces one of the same delta. After accepted data loss, an earlier proof can also name deltas
         // that will never arrive.
@@ -45,16 +58,12 @@ final class SecondaryFreshness implements Freshness {
                 && proofs.getLast().lastSequence() >= lastSequence) {
             proofs.removeLast();
         }
-        confirmedAtOffset = -1;
-        if (lastSequence <= state.getDeliveredSequence(source)) {
-            confirmProof(source, round, sourceOffset);
-            return;
-        }
         if (proofs.size() == MAX_WAITING_PROOFS) {
             // The oldest proofs stay, so that a replica that always lags still confirms some.
             proofs.removeLast();
         }
         proofs.add(new Proof(round, sourceOffset, lastSequence));
+        awaitedSequences[source] = proofs.getFirst().lastSequence();
     }
 
     @Override
@@ -87,10 +96,12 @@ final class SecondaryFreshness implements Freshness {
     }
 
     private void confirmSource(int source) {
-        ArrayDeque<Proof> proofs = waitingProofs.get(source);
-        while (!proofs.isEmpty() && proofs.getFirst().lastSequence() <= state.getDeliveredSequence(source)) {
+        while (awaitedSequences[source] != NO_PROOF && awaitedSequences[source] <= state.getDeliveredSequence(source)) {
+            ArrayDeque<Proof> proofs = waitingProofs.get(source);
             Proof proof = proofs.removeFirst();
             confirmProof(source, proof.round(), proof.sourceOffset());
+            awaitedSequences[source] =
+                    proofs.isEmpty() ? NO_PROOF : proofs.getFirst().lastSequence();
         }
     }
 

@@ -6,14 +6,12 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
-import java.util.List;
 
 /** Answers {@link SourceProofRounds} for one source replica. A proof is a linearizable read of its outbox numbers. */
 final class SourceProofResponder {
     private static final int MAX_WAITING_REQUESTS = 4096;
 
-    private record ProofRequest(
-            int nodeId, long incarnation, long round, List<Integer> destinations, long requiredRaftRound) {}
+    private record ProofRequest(int nodeId, long incarnation, long round, int[] destinations, long requiredRaftRound) {}
 
     private final ShardContext context;
     private final int partition;
@@ -29,8 +27,11 @@ final class SourceProofResponder {
     void receiveRequest(int fromNodeId, ByteReader body) {
         long incarnation = body.readLong();
         long round = body.readLong();
-        List<Integer> destinations = body.readList(context::readPartition);
-        if (destinations.isEmpty()) {
+        int[] destinations = new int[body.readCount()];
+        for (int index = 0; index < destinations.length; index++) {
+            destinations[index] = context.readPartition(body);
+        }
+        if (destinations.length == 0) {
             throw new MalformedDataException("a source proof request names no destination");
         }
         if (requests.size() == MAX_WAITING_REQUESTS) {
@@ -43,10 +44,7 @@ final class SourceProofResponder {
         while (!requests.isEmpty() && requests.getFirst().requiredRaftRound() <= raft.getConfirmedRound()) {
             ProofRequest request = requests.remove();
             ByteWriter body = context.messenger()
-                    .beginMessage(
-                            PeerMessageType.SOURCE_PROOF,
-                            request.nodeId(),
-                            request.destinations().getFirst());
+                    .beginMessage(PeerMessageType.SOURCE_PROOF, request.nodeId(), request.destinations()[0]);
             body.writeLong(request.incarnation()).writeLong(request.round());
             body.writeVarLong(partition).writeVarLong(state.getOffset());
             for (int destination : request.destinations()) {

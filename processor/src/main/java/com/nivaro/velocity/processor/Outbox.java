@@ -9,6 +9,11 @@ import java.util.List;
 /** The deltas that this partition has produced for secondary keys, numbered from 1 for each destination. */
 final class Outbox {
     private final DeltaQueue[] queues;
+
+    /** Copies of the queues' sequence numbers, which every proof round and every scan for new deltas reads. */
+    private final long[] lastSequences;
+
+    private final long[] trimmedSequences;
     private final DeltaBatch batch = new DeltaBatch();
     private long sizeBytes;
 
@@ -16,12 +21,18 @@ final class Outbox {
         queues = new DeltaQueue[partitionCount];
         DeltaChunkPool pool = new DeltaChunkPool();
         Arrays.setAll(queues, destination -> new DeltaQueue(pool));
+        lastSequences = new long[partitionCount];
+        trimmedSequences = new long[partitionCount];
         batch.source = partition;
         batch.schemaVersion = schemaVersion;
     }
 
-    DeltaQueue getQueue(int destination) {
-        return queues[destination];
+    long getLastSequence(int destination) {
+        return lastSequences[destination];
+    }
+
+    long getTrimmedSequence(int destination) {
+        return trimmedSequences[destination];
     }
 
     long getSizeBytes() {
@@ -35,6 +46,7 @@ final class Outbox {
 
     void addDelta(int destination, long sourceOffset, ByteWriter input) {
         queues[destination].addDelta(sourceOffset, input.getArray(), 0, input.getSize());
+        copySequences(destination);
         sizeBytes += input.getSize();
     }
 
@@ -47,7 +59,7 @@ final class Outbox {
     void writeTrimCommand(long[] sequenceByDestination, ByteWriter entry) {
         int prefixOffset = CommandType.TRIM.beginCommand(entry);
         for (int destination = 0; destination < queues.length; destination++) {
-            if (sequenceByDestination[destination] > queues[destination].getTrimmedSequence()) {
+            if (sequenceByDestination[destination] > trimmedSequences[destination]) {
                 entry.writeVarLong(destination).writeVarLong(sequenceByDestination[destination]);
             }
         }
@@ -56,9 +68,11 @@ final class Outbox {
 
     void applyTrimCommand(ByteReader command) {
         while (command.hasRemaining()) {
-            DeltaQueue queue = queues[command.readVarInt()];
+            int destination = command.readVarInt();
+            DeltaQueue queue = queues[destination];
             sizeBytes -= queue.getSizeBytes();
             queue.trimDeltas(command.readVarLong());
+            copySequences(destination);
             sizeBytes += queue.getSizeBytes();
         }
     }
@@ -68,9 +82,15 @@ final class Outbox {
     }
 
     void restoreCheckpoint(ByteReader metadata) {
-        for (DeltaQueue queue : queues) {
-            queue.restoreCheckpoint(metadata);
-            sizeBytes += queue.getSizeBytes();
+        for (int destination = 0; destination < queues.length; destination++) {
+            queues[destination].restoreCheckpoint(metadata);
+            copySequences(destination);
+            sizeBytes += queues[destination].getSizeBytes();
         }
+    }
+
+    private void copySequences(int destination) {
+        lastSequences[destination] = queues[destination].getLastSequence();
+        trimmedSequences[destination] = queues[destination].getTrimmedSequence();
     }
 }

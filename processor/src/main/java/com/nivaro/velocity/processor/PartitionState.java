@@ -118,11 +118,11 @@ public final class PartitionState implements AutoCloseable {
 
     /** Returns the sequence number of the last delta for {@code destination}. */
     public long getLastDeltaSequence(int destination) {
-        return components.outbox().getQueue(destination).getLastSequence();
+        return components.outbox().getLastSequence(destination);
     }
 
     public long getTrimmedSequence(int destination) {
-        return components.outbox().getQueue(destination).getTrimmedSequence();
+        return components.outbox().getTrimmedSequence(destination);
     }
 
     /** Returns the encoded size of the deltas that have not been trimmed. */
