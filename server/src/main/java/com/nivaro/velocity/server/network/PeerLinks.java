@@ -5,7 +5,9 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's outgoing links to the other nodes of the cluster map. Confined to that thread. */
@@ -17,6 +19,9 @@ final class PeerLinks {
     private final ByteWriter discardedOutput = new ByteWriter();
     private int[] nodeIds = {};
     private PeerLink[] links = {};
+
+    /** By link: whether its node and this one hold replicas of the same partition. */
+    private boolean[] sharesPartition = {};
 
     PeerLinks(int shardIndex, NetworkContext context, PacedEventLoop loop, IntConsumer disconnectionListener) {
         this.shardIndex = shardIndex;
@@ -40,6 +45,14 @@ final class PeerLinks {
         }
         links = Arrays.stream(newIds).mapToObj(this::findOrCreateLink).toArray(PeerLink[]::new);
         nodeIds = newIds;
+        sharesPartition = new boolean[links.length];
+        IntStream.range(0, layout.getPartitionCount())
+                .filter(partition -> layout.hasReplica(partition, ownId))
+                .mapToObj(layout::getHolders)
+                .flatMap(List::stream)
+                .mapToInt(node -> Arrays.binarySearch(newIds, node.id()))
+                .filter(index -> index >= 0)
+                .forEach(index -> sharesPartition[index] = true);
     }
 
     /** What is written for a node outside the map is dropped. */
@@ -55,10 +68,20 @@ final class PeerLinks {
 
     /** Sends or drops every buffer, and returns the next deadline. */
     long flushLinks(long nowNanos) {
+        return flushLinks(nowNanos, null);
+    }
+
+    /** As {@link #flushLinks(long)}, but {@code batcher} decides for the nodes that share no partition with this one. */
+    long flushLinks(long nowNanos, @Nullable PeerBatcher batcher) {
         discardedOutput.clear();
         long deadlineNanos = Long.MAX_VALUE;
-        for (PeerLink link : links) {
-            loop.recordWrites(link.getBuffer().isEmpty() ? 0 : 1);
+        for (int index = 0; index < links.length; index++) {
+            PeerLink link = links[index];
+            if (batcher == null || sharesPartition[index]) {
+                loop.recordWrites(link.getBuffer().isEmpty() ? 0 : 1);
+            } else if (batcher.holdFrames(nodeIds[index], link.getBuffer(), nowNanos)) {
+                continue;
+            }
             deadlineNanos = Math.min(deadlineNanos, link.flushLink(nowNanos));
         }
         return deadlineNanos;

@@ -62,6 +62,7 @@ public final class ShardThread implements ShardHost {
     private final ClientConnections clients;
     private final Map<PeerShard, Channel> incomingPeerChannels = new HashMap<>();
     private final PeerLinks links;
+    private final PeerBatcher batcher;
     private final MetadataThread metadata;
     private final MetadataRequests metadataRequests;
     private final ByteWriter[] shardBuffers;
@@ -94,6 +95,8 @@ public final class ShardThread implements ShardHost {
         mailbox = new ShardMailbox(this::executeTask, frame -> getShard().receivePeerFrame(frame));
         clients = new ClientConnections(context);
         links = new PeerLinks(shardIndex, context, loop, this::reportDisconnection);
+        batcher =
+                new PeerBatcher(config.nodeId(), shardIndex, config.shardCount(), this::executeTask, links::getBuffer);
         this.metadata = metadata;
         metadataRequests = new MetadataRequests(context.view(), metadata, this::executeTask);
         shardBuffers =
@@ -284,8 +287,10 @@ public final class ShardThread implements ShardHost {
         }
         long deadlineNanos = shard.poll();
         log.submitBatch();
-        deadlineNanos = Math.min(deadlineNanos, links.flushLinks(nowNanos));
-        loop.recordWrites(clients.flushResponses());
+        deadlineNanos = Math.min(deadlineNanos, links.flushLinks(nowNanos, batcher));
+        deadlineNanos =
+                Math.min(deadlineNanos, batcher.finishIteration(index -> allShards.get(index).batcher, nowNanos));
+        loop.writeDeferrable(clients::flushResponses);
         for (int index = 0; index < shardBuffers.length; index++) {
             if (!shardBuffers[index].isEmpty()) {
                 allShards.get(index).mailbox.sendFrames(shardBuffers[index]);
