@@ -1,8 +1,10 @@
 package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -19,7 +21,11 @@ abstract class ClientCommand implements Callable<Integer> {
     private Duration timeout = Duration.ofSeconds(10);
 
     /** A result as the HTTP API gives it, and as text for a person. */
-    record Output(String json, String text) {
+    record Output(String json, String text, int exitCode) {
+        Output(String json, String text) {
+            this(json, text, ExitCode.OK);
+        }
+
         Output(String json) {
             this(
                     json,
@@ -40,8 +46,13 @@ abstract class ClientCommand implements Callable<Integer> {
     @Override
     public final Integer call() {
         try (VelocityClient client = cluster.connectClient(timeout)) {
-            sendRequests(client).printResult(cluster.isJson());
+            Output output = sendRequests(client);
+            output.printResult(cluster.isJson());
+            return output.exitCode();
         }
-        return ExitCode.OK;
+    }
+
+    final @Nullable LocalCluster findLocalCluster() {
+        return cluster.findLocalCluster();
     }
 }

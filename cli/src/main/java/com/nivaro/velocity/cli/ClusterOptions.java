@@ -78,6 +78,12 @@ final class ClusterOptions {
                 .connect();
     }
 
+    /** Returns null with {@code --servers}. */
+    @Nullable
+    LocalCluster findLocalCluster() {
+        return directory == null ? null : new LocalCluster(directory);
+    }
+
     boolean isJson() {
         return json;
     }

@@ -12,7 +12,10 @@ import picocli.CommandLine.Option;
 
 /** The options of the commands that create a local cluster. */
 final class ClusterShapeOptions {
-    @Option(names = "--nodes", paramLabel = "N", description = "A multiple of 3 (default: 3).")
+    @Option(
+            names = "--nodes",
+            paramLabel = "N",
+            description = "A multiple of 3 (default: 3). A higher number grows a cluster.")
     private @Nullable Integer nodeCount;
 
     @Option(

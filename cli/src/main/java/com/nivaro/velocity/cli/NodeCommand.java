@@ -6,7 +6,17 @@ import picocli.CommandLine.Parameters;
 import tools.jackson.databind.node.JsonNodeFactory;
 
 /** {@code velocity node}. */
-@Command(name = "node", description = "Operate on one node.", subcommands = NodeCommand.AcceptDataLossCommand.class)
+@Command(
+        name = "node",
+        description = "Add, drain, remove and check nodes.",
+        subcommands = {
+            MembershipCommands.AddCommand.class,
+            MembershipCommands.DrainCommand.class,
+            MembershipCommands.RemoveCommand.class,
+            MembershipCommands.ReplaceCommand.class,
+            SafeToStopCommand.class,
+            NodeCommand.AcceptDataLossCommand.class
+        })
 final class NodeCommand {
     @Command(
             name = "accept-data-loss",

@@ -2,9 +2,12 @@ package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.server.http.ResultJson;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 
 /** {@code velocity status}. */
@@ -21,7 +24,22 @@ final class StatusCommand extends ClientCommand {
         String heading = "cluster %s, schema version %d%n".formatted(status.clusterId(), status.schemaVersion());
         return new Output(
                 ResultJson.toJson(status),
-                String.join("\n", heading, formatNodes(status), formatPartitions(status), verdict));
+                String.join(
+                        "\n", heading, formatNodes(status), formatPartitions(status), formatMoves(status) + verdict));
+    }
+
+    static String formatPartition(int partition) {
+        return partition == ClusterLayout.METADATA_PARTITION ? "metadata" : Integer.toString(partition);
+    }
+
+    private static String formatMoves(ClusterStatus status) {
+        if (status.moves().isEmpty() && status.plannedMoveCount() == 0) {
+            return "";
+        }
+        TextTable table = new TextTable("moving partition", "from node", "to node");
+        status.moves()
+                .forEach(move -> table.addRow(formatPartition(move.partition()), move.fromNodeId(), move.toNodeId()));
+        return "%s%d more moves are planned%n%n".formatted(table.formatTable(), status.plannedMoveCount());
     }
 
     private static String formatNodes(ClusterStatus status) {
@@ -30,16 +48,24 @@ final class StatusCommand extends ClientCommand {
             long ownedCount = status.partitions().stream()
                     .filter(partition -> partition.ownerNodeId() == node.id())
                     .count();
-            table.addRow(node.id(), node.zone(), node.address(), node.reachable() ? "up" : "unreachable", ownedCount);
+            table.addRow(
+                    node.id(),
+                    node.zone(),
+                    node.address(),
+                    (node.reachable() ? "up" : "unreachable")
+                            + (node.state() == NodeState.DRAINING ? ", draining" : ""),
+                    ownedCount);
         }
         return table.formatTable();
     }
 
     private static String formatPartitions(ClusterStatus status) {
         TextTable table = new TextTable("partition", "owner", "epoch", "replicas (node: role at offset)");
-        for (ClusterStatus.Partition partition : status.partitions()) {
+        for (ClusterStatus.Partition partition : Stream.concat(
+                        status.partitions().stream(), Stream.of(status.metadataGroup()))
+                .toList()) {
             table.addRow(
-                    partition.partition(),
+                    formatPartition(partition.partition()),
                     partition.ownerNodeId() == NodeAddress.NO_NODE ? "none" : partition.ownerNodeId(),
                     partition.epoch(),
                     partition.replicas().stream()

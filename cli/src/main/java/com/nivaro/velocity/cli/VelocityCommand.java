@@ -35,6 +35,7 @@ import picocli.CommandLine.ScopeType;
             StatusCommand.class,
             CheckpointCommand.class,
             NodeCommand.class,
+            RebalanceCommand.class,
             CredentialCommand.class,
             LoadCommand.class,
             BenchmarkCommand.class,

@@ -86,6 +86,7 @@ record ClusterFiles(Path directory) {
         editNodeConfig(node, config -> {
             config.put("cluster_id", state.plan().clusterId().toString())
                     .put("node_id", node.id())
+                    .put("join", state.hasChangedMembers())
                     .put("data_directory", "data")
                     .put("schema", "../" + SCHEMA_FILE_NAME)
                     .put("partition_count", state.plan().partitionCount())
@@ -132,6 +133,14 @@ record ClusterFiles(Path directory) {
                         .put("address", member.address());
             }
         });
+    }
+
+    /** Gives {@code target} the settings that were added to the file of {@code source}. */
+    void copyNodeConfig(LocalNode source, LocalNode target) {
+        editNodeConfig(
+                target,
+                config -> config.setAll(YAMLMapper.shared().readValue(source.getConfigFile(), ObjectNode.class))
+                        .remove("clock_offset"));
     }
 
     void editNodeConfig(LocalNode node, Consumer<ObjectNode> edit) {

@@ -37,10 +37,7 @@ public record ClusterPlan(
 
     public ClusterPlan {
         checkRange("nodes", nodeCount, ClusterLayout.ZONE_COUNT, MAX_NODE_COUNT);
-        if (nodeCount % ClusterLayout.ZONE_COUNT != 0) {
-            throw new IllegalArgumentException(
-                    "nodes=%d must be a multiple of 3, the number of zones".formatted(nodeCount));
-        }
+
         if (usesAuthentication && !usesTls) {
             throw new IllegalArgumentException("--auth needs --tls, without which any process can act as a node");
         }
@@ -52,6 +49,11 @@ public record ClusterPlan(
 
     static ClusterPlan createPlan(ClusterSettings settings) {
         int nodeCount = requireNonNullElse(settings.nodeCount(), ClusterLayout.ZONE_COUNT);
+        checkRange("nodes", nodeCount, ClusterLayout.ZONE_COUNT, MAX_NODE_COUNT);
+        if (nodeCount % ClusterLayout.ZONE_COUNT != 0) {
+            throw new IllegalArgumentException(
+                    "nodes=%d must be a multiple of 3, the number of zones".formatted(nodeCount));
+        }
         int cpusPerNode = requireNonNullElse(settings.cpusPerNode(), 0);
         // A pinned node leaves two fifths of its CPUs to I/O threads and the collector. Others share the machine.
         int defaultShardCount = cpusPerNode > 0
@@ -73,9 +75,14 @@ public record ClusterPlan(
                 requireNonNullElse(settings.usesAuthentication(), false));
     }
 
-    /** Returns this plan with the values that {@code settings} specifies. The data's placement cannot change. */
+    /** Returns this plan with the values that {@code settings} specifies. Its nodes are those that exist now. */
     ClusterPlan applySettings(ClusterSettings settings) {
-        checkUnchanged("nodes", settings.nodeCount(), nodeCount);
+        if (settings.nodeCount() != null && settings.nodeCount() < nodeCount) {
+            throw new IllegalArgumentException(
+                    "nodes=%d is below the existing cluster's %d; use `velocity node drain` and `velocity node remove`"
+                            .formatted(settings.nodeCount(), nodeCount));
+        }
+        checkRange("nodes", requireNonNullElse(settings.nodeCount(), nodeCount), nodeCount, MAX_NODE_COUNT);
         checkUnchanged("partitions", settings.partitionCount(), partitionCount);
         return new ClusterPlan(
                 clusterId,
@@ -89,17 +96,44 @@ public record ClusterPlan(
                 requireNonNullElse(settings.usesAuthentication(), usesAuthentication));
     }
 
+    ClusterPlan withNodeCount(int count) {
+        return new ClusterPlan(
+                clusterId,
+                count,
+                basePort,
+                cpusPerNode,
+                shardCount,
+                partitionCount,
+                zoneRoundTripMicros,
+                usesTls,
+                usesAuthentication);
+    }
+
+    int getPort(int nodeId) {
+        return basePort + 2 * (nodeId - 1);
+    }
+
+    /** Skips the ids whose ports another process uses. */
+    int findNodeIdWithFreePorts(int minNodeId) {
+        return IntStream.iterate(minNodeId, nodeId -> nodeId + 1)
+                .filter(nodeId -> isPortFree(getPort(nodeId)) && isPortFree(getPort(nodeId) + 1))
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Returns whether each node has enough CPUs of its own for {@code pin_threads}. */
     boolean pinsThreads() {
         return cpusPerNode >= shardCount + 2;
     }
 
-    CpuSet getNodeCpus(int nodeId, CpuSet allowedCpus) {
-        if (nodeCount * cpusPerNode > allowedCpus.getCount()) {
+    /** {@code position} counts the nodes from 1. */
+    CpuSet getNodeCpus(int position, CpuSet allowedCpus) {
+        int requiredNodeCount = Math.max(nodeCount, position);
+        if (requiredNodeCount * cpusPerNode > allowedCpus.getCount()) {
             throw new IllegalArgumentException("nodes=%d with cpus-per-node=%d need more than the %d available CPUs"
-                    .formatted(nodeCount, cpusPerNode, allowedCpus.getCount()));
+                    .formatted(requiredNodeCount, cpusPerNode, allowedCpus.getCount()));
         }
-        return allowedCpus.getSubset((nodeId - 1) * cpusPerNode, nodeId * cpusPerNode);
+        return allowedCpus.getSubset((position - 1) * cpusPerNode, position * cpusPerNode);
     }
 
     /** Returns the CPUs that no node is pinned to, or {@link CpuSet#UNPINNED} if there are none or no node is pinned. */

@@ -2,6 +2,7 @@ package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.lab.LabOptions;
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
@@ -19,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
@@ -51,7 +53,7 @@ public final class LocalCluster {
         this.installation = installation;
     }
 
-    /** Creates the cluster if there is none, starts the nodes that are not running, and waits until all serve. */
+    /** Creates the cluster or adds the nodes that it lacks, starts those that are not running, and waits until all serve. */
     public void startCluster(ClusterSettings settings) {
         startCluster(settings, Map.of());
     }
@@ -71,6 +73,14 @@ public final class LocalCluster {
             }
         });
         waitUntilServing();
+        int missingCount =
+                Objects.requireNonNullElse(settings.nodeCount(), 0) - getNodes().size();
+        if (missingCount > 0) {
+            try (VelocityClient client = connectClient(SERVING_TIMEOUT)) {
+                ClusterScaler scaler = new ClusterScaler(client, this, System.err::println);
+                scaler.waitForMoves(scaler.addLocalNodes(scaler.chooseZones(missingCount), List.of()), SERVING_TIMEOUT);
+            }
+        }
     }
 
     /**
@@ -171,7 +181,10 @@ public final class LocalCluster {
 
     /** Waits up to 120 s until every node serves. Fails at once, with its log, if a node is not running. */
     public void waitUntilServing() {
-        List<LocalNode> nodes = getNodes();
+        waitUntilServing(getNodes());
+    }
+
+    void waitUntilServing(List<LocalNode> nodes) {
         List<LocalNode> pendingNodes = new ArrayList<>(nodes);
         ReadinessProbe probe = new ReadinessProbe(getAuthority());
         boolean allServe = Polling.waitUntil(SERVING_TIMEOUT, () -> {
@@ -234,6 +247,20 @@ public final class LocalCluster {
                 : null;
     }
 
+    /** Returns an operator's client, which no cut in a zone lab affects. */
+    public VelocityClient connectClient(Duration timeout) {
+        return VelocityClient.builder()
+                .servers(getServers())
+                .tls(createClientTls())
+                .credential(createCredential())
+                .timeout(timeout)
+                .connect();
+    }
+
+    LocalMembership getMembership() {
+        return new LocalMembership(this, files);
+    }
+
     public List<String> getZones() {
         return LabTopology.ZONES;
     }
@@ -288,13 +315,15 @@ public final class LocalCluster {
             }
             stopProcesses(previous);
         }
-        ClusterState state = ClusterState.createState(files.directory(), plan, null);
+        ClusterState state = previous == null
+                ? ClusterState.createState(files.directory(), plan, null)
+                : previous.withSettings(files.directory(), plan, null);
         if (plan.zoneRoundTripMicros() != null) {
             LabOptions options = LabOptions.createDefaults(
                     Duration.ofNanos(plan.zoneRoundTripMicros() * 1000),
                     ToolCpus.divideCpus(plan.getRemainingCpus(CpuSet.getAllowedCpus()))
                             .delayLine());
-            state = ClusterState.createState(files.directory(), plan, ZoneLab.startLab(files.directory(), options));
+            state = state.withSettings(files.directory(), plan, ZoneLab.startLab(files.directory(), options));
         }
         files.writeState(state);
     }

@@ -33,12 +33,7 @@ final class ClusterProbe implements AutoCloseable {
 
     ClusterProbe(NodeSupervisor supervisor) {
         this.supervisor = supervisor;
-        client = VelocityClient.builder()
-                .servers(supervisor.getCluster().getServers())
-                .tls(supervisor.getCluster().createClientTls())
-                .credential(supervisor.getCluster().createCredential())
-                .timeout(REQUEST_TIMEOUT)
-                .connect();
+        client = supervisor.getCluster().connectClient(REQUEST_TIMEOUT);
         lastStatus = client.getStatus();
     }
 
@@ -115,7 +110,7 @@ final class ClusterProbe implements AutoCloseable {
         client.close();
     }
 
-    private Duration getRecoveryTimeout() {
+    Duration getRecoveryTimeout() {
         return BASE_RECOVERY_TIMEOUT.plusSeconds(measureDisk() / CLUSTER_BYTES_PER_RECOVERY_SECOND);
     }
 

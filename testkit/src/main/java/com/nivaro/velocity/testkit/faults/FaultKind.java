@@ -21,10 +21,14 @@ public enum FaultKind {
     WAL_BIT_FLIP,
     STATE_BIT_FLIP,
     TORN_TAIL,
+    REPLACE_DEAD_NODE,
+    KILL_DURING_MOVE,
+    PAUSE_DURING_MOVE,
     ZONE_CUT,
     ZONE_CUT_NODES_ONLY,
     ONE_WAY_CUT,
     LINK_CUT,
+    CUT_DURING_MOVE,
     FOLLOWER_LAG;
 
     public static FaultKind parseName(String name) {
@@ -62,6 +66,10 @@ public enum FaultKind {
             case WAL_BIT_FLIP -> WalFaults.flipBit(target);
             case STATE_BIT_FLIP -> DiskFaults.flipStateBits(target);
             case TORN_TAIL -> WalFaults.tearTail(target);
+            case REPLACE_DEAD_NODE -> MembershipFaults.replaceDeadNode(target);
+            case KILL_DURING_MOVE -> MembershipFaults.replaceNode(target, ProcessFaults::killNode);
+            case PAUSE_DURING_MOVE -> MembershipFaults.replaceNode(target, ProcessFaults::pauseNode);
+            case CUT_DURING_MOVE -> MembershipFaults.replaceNode(target, NetworkFaults::cutZoneWithClients);
             case ZONE_CUT -> NetworkFaults.cutZoneWithClients(target);
             case ZONE_CUT_NODES_ONLY -> NetworkFaults.cutZoneWithoutClients(target);
             case ONE_WAY_CUT -> NetworkFaults.cutOneWay(target);

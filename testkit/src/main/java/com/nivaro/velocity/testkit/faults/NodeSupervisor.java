@@ -97,6 +97,12 @@ final class NodeSupervisor {
         }
     }
 
+    /** Stops watching a node that is about to be removed. */
+    void releaseNode(int nodeId) {
+        checkNodes();
+        runningNodes.remove(nodeId);
+    }
+
     void superviseFor(Duration duration) {
         superviseUntil(duration, () -> false);
     }
