@@ -2,7 +2,7 @@
 streams:
   transactions:
     fields:
-      card: string
+      card: {type: string, sensitive: true}   # stored and printed only as a keyed hash
       merchant: string
       amount: {type: int, min: 0, max: 999999999999}   # minor units of the settlement currency
       country: {type: string, optional: true}

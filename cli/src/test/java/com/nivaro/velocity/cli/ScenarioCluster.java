@@ -8,6 +8,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.testkit.cluster.ClusterSettings;
+import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
@@ -15,13 +16,16 @@ import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.load.Workload;
 import com.nivaro.velocity.testkit.os.Polling;
+import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
@@ -39,8 +43,6 @@ import tools.jackson.databind.json.JsonMapper;
 final class ScenarioCluster implements AutoCloseable {
     static final Duration TIMEOUT = Duration.ofMinutes(2);
 
-    private static final ClusterSettings SETTINGS =
-            new ClusterSettings(6, null, null, null, 1, 6, Duration.ofMillis(2), null, null);
     private static final Map<String, String> WORKLOAD = Map.of(
             "rate",
             "300",
@@ -69,7 +71,8 @@ final class ScenarioCluster implements AutoCloseable {
 
     ScenarioCluster(Path directory) {
         temporaryCluster = new TemporaryCluster(directory);
-        nodes = temporaryCluster.startCluster(SETTINGS);
+        nodes = temporaryCluster.startCluster(
+                new ClusterSettings(6, null, writeSchema(directory), null, 1, 6, Duration.ofMillis(2), null, null));
         client = VelocityClient.builder()
                 .servers(nodes.getServers())
                 .timeout(TIMEOUT)
@@ -96,6 +99,18 @@ final class ScenarioCluster implements AutoCloseable {
                 .threadFactory(nodes.getThreadFactory(zone))
                 .timeout(TIMEOUT)
                 .connect();
+    }
+
+    /** The card is not sensitive here, so that the scenarios can choose cards by their partition. */
+    private static Path writeSchema(Path directory) {
+        try {
+            String schema = Files.readString(Installation.findInstallation().getDefaultSchema());
+            return Files.writeString(
+                    Files.createDirectories(directory).resolve("clear-cards.yaml"),
+                    schema.replace("sensitive: true", "sensitive: false"));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
     }
 
     ClusterLayout getLayout() {

@@ -32,7 +32,7 @@ final class ClusterMetadata {
         this.schema = schema;
         writtenOffsets = readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null;
         for (SchemaDescriptor.Stream stream : schema.streams()) {
-            streams.put(stream.name(), new StreamCodec(streams.size(), stream));
+            streams.put(stream.name(), new StreamCodec(streams.size(), stream, getHasher(stream.name())));
         }
     }
 
@@ -68,7 +68,7 @@ final class ClusterMetadata {
         keys.forEach(key -> getHasher(key.stream()).setKey(key));
     }
 
-    ValueHasher getHasher(String streamName) {
+    private ValueHasher getHasher(String streamName) {
         return hashersByStream.computeIfAbsent(streamName, ValueHasher::new);
     }
 

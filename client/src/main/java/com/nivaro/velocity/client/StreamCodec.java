@@ -20,8 +20,7 @@ final class StreamCodec {
     private final List<String> decisionNames;
     private final List<FieldCodec> parametersByDecision;
 
-    StreamCodec(int id, SchemaDescriptor.Stream descriptor) {
-        ValueHasher hasher = new ValueHasher(descriptor.name());
+    StreamCodec(int id, SchemaDescriptor.Stream descriptor, ValueHasher hasher) {
         this.id = id;
         this.descriptor = descriptor;
         fields = new FieldCodec("field", descriptor.fields(), descriptor.keys(), hasher);

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes request bodies by name, without validating them. */
 record Requests(Schema schema, int streamId) {
+    /** The card is not sensitive here, because it is clients that hash. */
     static Schema loadExampleSchema() {
         return loadSchema("payments.yaml");
     }

@@ -50,7 +50,10 @@ public final class InProcessCluster implements AutoCloseable {
     public InProcessCluster(Path directory, String extraSettings, UUID clusterId) throws IOException {
         this.clusterId = clusterId;
         this.directory = directory;
-        Files.copy(Path.of("../examples/payments.yaml"), directory.resolve("schema.yaml"));
+        // A card in the clear has a partition that tests can compute.
+        Files.writeString(
+                directory.resolve("schema.yaml"),
+                Files.readString(Path.of("../examples/payments.yaml")).replace("sensitive: true", "sensitive: false"));
         Files.writeString(directory.resolve("secret"), UUID.randomUUID().toString());
         for (int nodeId : NODE_IDS) {
             // Node 3 has another shard count, so that frames are also forwarded between shards.

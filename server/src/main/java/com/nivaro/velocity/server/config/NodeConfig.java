@@ -81,17 +81,18 @@ public record NodeConfig(
         SecurityConfig.requireProtection(root, "http_address", httpAddress);
         Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
         String schemaText = readText(schemaFile);
+        Schema schema = Schema.parse(schemaText, schemaFile.toString());
         return new NodeConfig(
                 layout,
                 root.hasKey("join") && root.getBoolean("join"),
                 nodeId,
                 file.toAbsolutePath().resolveSibling(root.getString("data_directory")),
-                Schema.parse(schemaText, schemaFile.toString()),
+                schema,
                 schemaText,
                 listenAddress,
                 httpAddress,
                 root.hasKey("tls") ? TlsFiles.parseSection(root, file) : null,
-                SecurityConfig.parseSettings(root, file),
+                SecurityConfig.parseSettings(root, file, schema.getDescriptor()),
                 root.hasKey("shard_count")
                         ? root.getInt("shard_count", 1, MAX_SHARD_COUNT)
                         : computeDefaultShardCount(layout, nodeId),

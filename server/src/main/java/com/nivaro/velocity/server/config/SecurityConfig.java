@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.config;
 
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -19,11 +20,15 @@ public record SecurityConfig(
         @Nullable Path auditFile) {
     public static final SecurityConfig DISABLED = new SecurityConfig(null, null, null);
 
-    static SecurityConfig parseSettings(ConfigSection root, Path configFile) {
+    static SecurityConfig parseSettings(ConfigSection root, Path configFile, SchemaDescriptor schema) {
         Path dataDirectory = resolvePath(root, "data_directory", configFile);
         ClusterSecret secret = root.hasKey("secret_file")
                 ? readSecret(root, resolvePath(root, "secret_file", configFile), dataDirectory)
                 : null;
+        if (secret == null && schema.hasSensitiveField()) {
+            throw root.createError(
+                    "a schema with sensitive: true needs secret_file, with the same content on every node; create one with `openssl rand -hex 32`");
+        }
         Path auditFile = root.hasKey("audit_log") ? resolvePath(root, "audit_log", configFile) : null;
         if (!root.hasKey("credentials_file")) {
             return new SecurityConfig(null, secret, auditFile);

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -62,7 +63,7 @@ public final class FrameAuthorizer {
             Access access = FrameAccess.getAccess(type);
             if (access == Access.ADMINISTER_CLUSTER) {
                 security.requireAccess(caller, access, Principal.ALL_STREAMS, describeOperation(type));
-                security.recordAdminAction(caller, describeOperation(type), "partition=" + partition);
+                security.recordAdminAction(caller, describeOperation(type), describeAction(type, partition, reader));
             } else if (access.isGrantedBy(access.isPerStream() ? wildcardRoleMask : combinedRoleMask)) {
                 unconditionalFlags[code] = true;
             } else {
@@ -92,6 +93,12 @@ public final class FrameAuthorizer {
                     isKnown ? streamNames.get(streamId) : Principal.ALL_STREAMS,
                     describeOperation(type));
         }
+    }
+
+    private static String describeAction(FrameType type, int partition, ByteReader body) {
+        return type == FrameType.METADATA_COMMAND
+                ? "dry_run=" + body.readBoolean() + " " + MetadataCommand.read(body)
+                : "partition=" + partition;
     }
 
     private static String describeOperation(FrameType type) {
