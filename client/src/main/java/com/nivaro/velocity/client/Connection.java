@@ -104,6 +104,7 @@ final class Connection {
         silentCheckCount = 0;
         ChannelFuture connectFuture = new Bootstrap()
                 .group(eventLoop)
+                .resolver(BackgroundResolver.SYSTEM)
                 .channel(NettyTransport.getChannelClass())
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)

@@ -186,6 +186,9 @@ final class ConnectionPool {
     }
 
     void onDisconnected(Connection connection) {
+        for (PartitionRoute route : routes) {
+            route.recordDisconnection(connection);
+        }
         dispatcher.onDisconnected(connection);
     }
 

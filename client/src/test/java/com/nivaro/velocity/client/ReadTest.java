@@ -64,6 +64,27 @@ class ReadTest extends FakeClusterFixture {
     }
 
     @Test
+    void onlyProbesAReconnectedReplicaUntilItAnswersFirst() {
+        ReadOptions pinned = ReadOptions.DEFAULTS.withPinnedNode(2);
+        cluster.handler = FakeRequest::answerAggregates;
+        startRead(pinned).join();
+        cluster.getNode(2).closeSockets();
+        startRead(pinned).join();
+
+        AtomicInteger localAttemptCount = new AtomicInteger();
+        cluster.handler = request -> {
+            if (request.nodeId() == 2) {
+                localAttemptCount.incrementAndGet();
+            } else {
+                request.answerAggregates();
+            }
+        };
+        // More than the hedge budget could move away from the silent replica.
+        Stream.generate(() -> startRead(BOUNDED_STALE)).limit(3_000).toList().forEach(CompletableFuture::join);
+        assertThat(localAttemptCount.get()).isLessThan(1_500);
+    }
+
+    @Test
     void limitsHedgesByBudget() {
         AtomicInteger attemptCount = new AtomicInteger();
         cluster.handler = request -> attemptCount.incrementAndGet();
