@@ -34,6 +34,8 @@ import picocli.CommandLine.ScopeType;
             DecideCommand.class,
             StatusCommand.class,
             CheckpointCommand.class,
+            BackupCommand.class,
+            RestoreCommand.class,
             NodeCommand.class,
             RebalanceCommand.class,
             CredentialCommand.class,

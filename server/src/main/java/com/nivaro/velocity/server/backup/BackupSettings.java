@@ -29,9 +29,10 @@ public record BackupSettings(long secretFingerprint, long schemaFingerprint, Str
 
     /** Throws {@link ConfigException} if a node with {@code config} would misread the backup's data. */
     void requireMatch(NodeConfig config) {
-        if (secretFingerprint != 0 && config.security().getSecretFingerprint() != secretFingerprint) {
+        if (config.schema().getDescriptor().hasSensitiveField()
+                && config.security().getSecretFingerprint() != secretFingerprint) {
             throw new ConfigException(
-                    "the backup needs the secret of the cluster that it was taken from: set secret_file,"
+                    "the backup has sensitive fields, and so needs the secret of its cluster: set secret_file,"
                             + " or give --secret-file with --directory");
         }
         if (config.schema().getFingerprint() != schemaFingerprint) {
