@@ -13,9 +13,10 @@ the kills during a checkpoint or a transfer.
 The first version also waited for even ownership after each fault. The waits grew to 17, 29 and 54 s, and seed 1 failed when
 partition 0 had not returned after 168 s. The cause was in the product: the delay before a return doubled up to 192 s, and any
 lag of 100 ms restarted it. A node would have carried twice its share for minutes to avoid a handover gap of about 40 ms. The
-delay now stops at 24 s. The suite requires even ownership once, at the end, which raised the faults in 200 s from 10 to 20.
+delay now stops at 24 s. The suite then required even ownership only once, at the end, which raised the faults in 200 s from 10 to 20.
 
-Seed 1 passed with that change, in 200 s and 23 faults. The suite no longer shows how soon ownership evens out between faults.
+Seed 1 passed with that change, in 200 s and 23 faults. But that had loosened the check, so it was restored: ownership must be even
+after each fault, within the recovery timeout ([results](failover.md#even-ownership-after-each-fault)).
 
 ## Making the faults hit
 

@@ -129,8 +129,10 @@ final class PartitionRoute {
     /** A node that comes back is behind, and would hold more reads than the hedge budget can move away. */
     void recordDisconnection(Connection connection) {
         int index = Arrays.asList(connections).indexOf(connection);
-        for (int readClass = 0; index >= 0 && readClass < READ_CLASS_COUNT; readClass++) {
-            probeNanos[readClass * REPLICA_COUNT + index] = System.nanoTime();
+        if (index >= 0 && index < REPLICA_COUNT) {
+            for (int readClass = 0; readClass < READ_CLASS_COUNT; readClass++) {
+                probeNanos[readClass * REPLICA_COUNT + index] = System.nanoTime();
+            }
         }
     }
 
