@@ -48,6 +48,11 @@ final class OperatorCalls {
             if (type == FrameType.ACCEPT_DATA_LOSS && call.hasReplica(nodeId, ClusterLayout.METADATA_PARTITION)) {
                 partitions.add(ClusterLayout.METADATA_PARTITION);
             }
+            if (type == FrameType.CHECKPOINT) {
+                // A replica that is moving here may not exist yet.
+                ClusterLayout layout = call.cluster().getLayout();
+                partitions.removeIf(partition -> !layout.getReplicas(partition).contains(layout.findNode(nodeId)));
+            }
             for (int partition : partitions) {
                 answers.add(call.submitOperatorRequest(
                         type, nodeId, partition, Request.NONE, (answer, answerPartition, answerNodeId) -> true));

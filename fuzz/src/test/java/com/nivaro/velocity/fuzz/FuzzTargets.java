@@ -6,6 +6,7 @@ import com.nivaro.velocity.client.ResponseTarget;
 import com.nivaro.velocity.client.TokenTarget;
 import com.nivaro.velocity.processor.CheckpointMetadataTarget;
 import com.nivaro.velocity.processor.WindowChunkTarget;
+import com.nivaro.velocity.server.metadata.MetadataTarget;
 import com.nivaro.velocity.server.network.HelloTarget;
 import com.nivaro.velocity.simulator.cluster.ClientRequestTarget;
 import com.nivaro.velocity.simulator.cluster.PeerFrameTarget;
@@ -29,6 +30,7 @@ public final class FuzzTargets {
             "ClientRequest",
             "Hello",
             "Manifest",
+            "Metadata",
             "PeerFrame",
             "Response",
             "Token",
@@ -65,6 +67,7 @@ public final class FuzzTargets {
             case "ClientRequest" -> new ClientRequestTarget();
             case "Hello" -> new HelloTarget(directory);
             case "Manifest" -> new ManifestTarget(directory);
+            case "Metadata" -> new MetadataTarget();
             case "PeerFrame" -> new PeerFrameTarget();
             case "Response" -> new ResponseTarget();
             case "Token" -> new TokenTarget();

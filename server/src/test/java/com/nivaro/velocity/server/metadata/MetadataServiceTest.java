@@ -1,0 +1,151 @@
+package com.nivaro.velocity.server.metadata;
+
+import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.raft.LogPoint;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Six metadata services on a seeded network that loses messages, with crashes and pauses. */
+class MetadataServiceTest {
+    private static final int SEED_COUNT = Integer.getInteger("metadata.seeds", 10);
+    private static final long STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+    private static final int MAX_STEP_COUNT = 100_000;
+    private static final List<NodeAddress> NODES = IntStream.rangeClosed(1, 6)
+            .mapToObj(id -> new NodeAddress(id, "zone" + id % 3, "host", id))
+            .toList();
+
+    @Test
+    void agreesOnEveryVersionAndFinishesItsOwnMovesUnderFaults() {
+        int installedSnapshotCount = 0;
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            Group group = new Group(seed);
+            group.injectsFaults = true;
+            for (int round = 0; round < 3; round++) {
+                List<NodeAddress> kept = round % 2 == 0 ? NODES.subList(3, 6) : NODES.subList(0, 3);
+                MetadataState planned = group.commitCommand(
+                        new MetadataCommand.Rebalance(kept, round % 2 == 0 ? List.of(1, 2, 3) : List.of(4, 5, 6)));
+                group.runUntil(() -> group.nodes.stream()
+                        .map(node -> node.snapshot.state())
+                        .allMatch(state -> state.version() >= planned.version() && state.countRemainingMoves() == 0));
+                assertThat(group.nodes.getFirst().snapshot.state().layout().getReplicas(METADATA_PARTITION))
+                        .as("seed %d", seed)
+                        .containsExactlyInAnyOrderElementsOf(kept);
+            }
+            installedSnapshotCount += group.nodes.stream()
+                    .mapToInt(node -> node.installedSnapshotCount)
+                    .sum();
+        }
+        assertThat(installedSnapshotCount).isPositive();
+    }
+
+    @Test
+    void learnsTheStateFromAnyNodeWhileTheGroupIsDown() {
+        Group group = new Group(1);
+        group.resumeSteps[5] = Integer.MAX_VALUE;
+        long version = group.commitCommand(new MetadataCommand.Rebalance(List.of(), List.of()))
+                .version();
+        group.runUntil(() -> group.nodes.get(4).snapshot.state().version() == version);
+        IntStream.range(0, 3).forEach(index -> group.resumeSteps[index] = Integer.MAX_VALUE);
+        assertThat(group.nodes.get(5).snapshot.state().version()).isLessThan(version);
+        group.resumeSteps[5] = 0;
+        group.runUntil(() -> group.nodes.get(5).snapshot.state().version() == version);
+    }
+
+    private static final class Group {
+        final List<SimulatedMetadataNode> nodes = new ArrayList<>();
+        /** By node index: the step from which it runs again. */
+        final int[] resumeSteps = new int[NODES.size()];
+
+        boolean injectsFaults;
+
+        private final int seed;
+        private final Random random;
+        private final Map<Long, byte[]> encodingsByVersion = new HashMap<>();
+        private int step;
+
+        Group(int seed) {
+            this.seed = seed;
+            random = new Random(seed);
+            MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 6, NODES), "");
+            for (NodeAddress node : NODES) {
+                nodes.add(new SimulatedMetadataNode(
+                        node.id(), new MetadataSnapshot(LogPoint.EMPTY, state), this::recordCommittedState));
+                nodes.getLast().start(random.nextLong(), 0);
+            }
+        }
+
+        /** Tries the nodes at random, as a client does, until one acknowledges. */
+        MetadataState commitCommand(MetadataCommand command) {
+            while (true) {
+                CompletableFuture<MetadataState> result =
+                        nodes.get(random.nextInt(nodes.size())).service.submitCommand(command, false, Long.MAX_VALUE);
+                int firstStep = step;
+                runUntil(() -> step > firstStep && (result.isDone() || step > firstStep + 100));
+                if (result.isDone() && !result.isCompletedExceptionally()) {
+                    recordCommittedState(result.join());
+                    return result.join();
+                }
+            }
+        }
+
+        void runUntil(BooleanSupplier condition) {
+            while (!condition.getAsBoolean()) {
+                if (++step > MAX_STEP_COUNT) {
+                    throw new AssertionError("seed %d makes no progress".formatted(seed));
+                }
+                nodes.forEach(this::runNode);
+            }
+        }
+
+        private void runNode(SimulatedMetadataNode node) {
+            if (step < resumeSteps[node.id - 1]) {
+                return;
+            }
+            if (injectsFaults && random.nextInt(400) == 0) {
+                resumeSteps[node.id - 1] = step + random.nextInt(150);
+                if (random.nextBoolean()) {
+                    node.start(random.nextLong(), step * STEP_NANOS);
+                }
+                return;
+            }
+            node.runStep(step * STEP_NANOS);
+            node.outputByNode.forEach((nodeId, output) -> deliverFrames(node.id, nodeId, output));
+        }
+
+        private void deliverFrames(int fromNodeId, int toNodeId, ByteWriter output) {
+            ByteReader frames = new ByteReader(output.toByteArray());
+            output.clear();
+            while (frames.hasRemaining()) {
+                ByteReader frame = new ByteReader(frames.readBytes(frames.readInt()));
+                if (step >= resumeSteps[toNodeId - 1] && !(injectsFaults && random.nextInt(10) == 0)) {
+                    nodes.get(toNodeId - 1).service.receiveFrame(fromNodeId, frame, step * STEP_NANOS);
+                }
+            }
+        }
+
+        private void recordCommittedState(MetadataState state) {
+            ByteWriter writer = new ByteWriter();
+            state.write(writer);
+            assertThat(encodingsByVersion.computeIfAbsent(state.version(), _ -> writer.toByteArray()))
+                    .as("version %d with seed %d", state.version(), seed)
+                    .isEqualTo(writer.toByteArray());
+        }
+    }
+}
