@@ -3,12 +3,14 @@ package com.nivaro.velocity.cli;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.server.http.ResultJson;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -39,6 +41,12 @@ final class AppendCommand extends ClientCommand {
     @Option(names = "--exclude-current", description = "Print the primary key's aggregates from before the event.")
     private boolean excludeCurrent;
 
+    @Option(names = "--decision", paramLabel = "NAME", description = "Guard the event with this decision.")
+    private @Nullable String decision;
+
+    @Option(names = "--parameter", paramLabel = "NAME=VALUE", description = "A parameter of the decision. Repeatable.")
+    private Map<String, String> parameterValues = new LinkedHashMap<>();
+
     @Override
     Output sendRequests(VelocityClient client) {
         List<Field> fields = client.getSchema().streams().stream()
@@ -56,7 +64,22 @@ final class AppendCommand extends ClientCommand {
         }
         return new Output(ResultJson.toJson(client.append(
                 stream,
-                event,
+                addDecision(event, client.getSchema()),
                 AppendOptions.DEFAULTS.withInclude(includedKeyNames).withExcludeCurrent(excludeCurrent))));
+    }
+
+    private Event addDecision(Event unguarded, SchemaDescriptor schema) {
+        Event event = decision == null ? unguarded : unguarded.withDecision(decision);
+        List<Field> parameters =
+                FieldArguments.listParameters(schema, stream, Objects.requireNonNullElse(decision, ""));
+        for (Map.Entry<String, String> entry : parameterValues.entrySet()) {
+            String name = entry.getKey();
+            event = switch (FieldArguments.convertValue(parameters, name, entry.getValue())) {
+                case Long number -> event.withParameter(name, number);
+                case Boolean flag -> event.withParameter(name, flag);
+                default -> event.withParameter(name, entry.getValue());
+            };
+        }
+        return event;
     }
 }

@@ -39,12 +39,7 @@ final class DecideCommand extends ClientCommand {
 
     @Override
     Output sendRequests(VelocityClient client) {
-        List<Field> parameters = client.getSchema().streams().stream()
-                .filter(candidate -> candidate.name().equals(stream))
-                .flatMap(candidate -> candidate.decisions().stream())
-                .filter(candidate -> candidate.name().equals(decision))
-                .flatMap(candidate -> candidate.parameters().stream())
-                .toList();
+        List<Field> parameters = FieldArguments.listParameters(client.getSchema(), stream, decision);
         DecisionRequest request = DecisionRequest.of(decision, idempotencyKey, key);
         if (eventId != null) {
             request = request.withEventId(eventId);

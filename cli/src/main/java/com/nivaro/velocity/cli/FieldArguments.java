@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -9,6 +10,16 @@ import java.util.List;
 /** Converts {@code NAME=VALUE} arguments to the types that the schema declares. */
 final class FieldArguments {
     private FieldArguments() {}
+
+    /** Returns the parameters of a decision, or none if it is unknown, for the client to refuse. */
+    static List<Field> listParameters(SchemaDescriptor schema, String stream, String decision) {
+        return schema.streams().stream()
+                .filter(candidate -> candidate.name().equals(stream))
+                .flatMap(candidate -> candidate.decisions().stream())
+                .filter(candidate -> candidate.name().equals(decision))
+                .flatMap(candidate -> candidate.parameters().stream())
+                .toList();
+    }
 
     /** Returns a string, a long or a boolean. The value of an undeclared name stays a string, for the client to refuse. */
     static Object convertValue(List<Field> fields, String name, String text) {

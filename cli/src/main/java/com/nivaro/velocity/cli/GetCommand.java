@@ -14,7 +14,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code velocity get}. */
-@Command(name = "get", description = "Print the aggregates of a key, or one of its events.")
+@Command(name = "get", description = "Print the aggregates of a key, its state, or one of its events.")
 final class GetCommand extends ClientCommand {
     @Parameters(index = "0", paramLabel = "STREAM")
     private String stream = "";
@@ -31,6 +31,9 @@ final class GetCommand extends ClientCommand {
     @Option(names = "--event-id", paramLabel = "ID", description = "Print this event. KEY_NAME is the primary key.")
     private @Nullable String eventId;
 
+    @Option(names = "--state", description = "Print the state fields. KEY_NAME is the primary key.")
+    private boolean printsState;
+
     @Option(names = "--min-position", paramLabel = "TOKEN", description = "Reflect at least this token. Repeatable.")
     private List<String> tokens = new ArrayList<>();
 
@@ -46,6 +49,12 @@ final class GetCommand extends ClientCommand {
                 ReadOptions.DEFAULTS.withMaxStaleness(maxStaleness).withPinnedNode(nodeId);
         for (String token : tokens) {
             options = options.withMinPosition(Token.parse(token));
+        }
+        if (printsState) {
+            if (eventId != null) {
+                throw new IllegalArgumentException("--state and --event-id exclude each other");
+            }
+            return new Output(ResultJson.toJson(client.readState(stream, keyName, keyValue, options)));
         }
         if (eventId == null) {
             return new Output(ResultJson.toJson(client.read(stream, keyName, keyValue, options)));

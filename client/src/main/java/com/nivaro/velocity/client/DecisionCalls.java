@@ -21,7 +21,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Decisions, outcome lookups and the outcome feed. */
+/** Decisions, key state, outcome lookups and the outcome feed. */
 final class DecisionCalls {
     private static final String IDEMPOTENCY_KEY_LABEL = "the idempotency key";
 
@@ -64,6 +64,31 @@ final class DecisionCalls {
         ByteWriter values = new ByteWriter();
         parameters.writeValues(values, parameters.resolveValues(guard.parameters()));
         body.writeVarLong(decisionIndex).writeSizedBytes(values.toByteArray());
+    }
+
+    static CompletableFuture<StateResult> readState(
+            Call call, String streamName, String keyName, String key, ReadOptions options) {
+        StreamCodec stream = call.cluster().getStream(streamName);
+        if (stream.getKeyIndex(keyName) != 0) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_KEY_NAME,
+                    "key name '%s' is a secondary key; only the primary key, %s, has state"
+                            .formatted(keyName, stream.getKeyLabel(0)));
+        }
+        ByteWriter query = new ByteWriter().writeVarLong(stream.getId());
+        int keyPartition = call.cluster().writePartitionKey(query, stream.getKeyLabel(0), stream.encodePrimaryKey(key));
+        return call.submitRead(
+                FrameType.READ_STATE, keyPartition, false, query, options, (answer, partition, nodeId) -> {
+                    ReadHeader header = ReadHeader.read(answer, partition);
+                    return new StateResult(
+                            stream.getStateFields().readValues(answer, new LinkedHashMap<>()),
+                            header.asOf(),
+                            header.position(),
+                            header.stale(),
+                            header.stalenessMillis(),
+                            nodeId,
+                            call.cluster().getClusterId());
+                });
     }
 
     static CompletableFuture<Optional<DecisionResult>> findOutcome(

@@ -100,6 +100,16 @@ public final class VelocityClient implements AutoCloseable {
         return waitFor(() -> readEventAsync(stream, key, id, options));
     }
 
+    /** Reads the state fields of a primary key. One that no decision has set has its default. */
+    public CompletableFuture<StateResult> readStateAsync(
+            String stream, String keyName, String keyValue, ReadOptions options) {
+        return startCall(options.timeout(), call -> DecisionCalls.readState(call, stream, keyName, keyValue, options));
+    }
+
+    public StateResult readState(String stream, String keyName, String keyValue, ReadOptions options) {
+        return waitFor(() -> readStateAsync(stream, keyName, keyValue, options));
+    }
+
     /** Executes a decision, or replays the stored outcome of its idempotency key. */
     public CompletableFuture<DecisionResult> decideAsync(String stream, DecisionRequest request) {
         return startCall(request.getTimeout(), call -> DecisionCalls.decide(call, stream, request));

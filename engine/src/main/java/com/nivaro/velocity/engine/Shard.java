@@ -87,7 +87,7 @@ public final class Shard implements AutoCloseable {
             switch (type) {
                 case APPEND, BIND, DECIDE, ACCEPT_RESTORE ->
                     getReplica(partition).receiveWrite(type, request, frame);
-                case READ_AGGREGATES, READ_EVENT, READ_BINDING, READ_OUTCOME, READ_OUTCOME_FEED ->
+                case READ_AGGREGATES, READ_EVENT, READ_STATE, READ_BINDING, READ_OUTCOME, READ_OUTCOME_FEED ->
                     getReplica(partition).getReads().receiveRead(type, request, frame, host.getMonotonicNanos());
                 case PING -> request.answerEmpty();
                 case STATUS -> request.answer(getStatus()::write);

@@ -34,6 +34,7 @@ final class ReadRequests {
         PreparedRead read = switch (type) {
             case READ_AGGREGATES -> prepareAggregatesRead(body);
             case READ_EVENT -> prepareEventRead(body);
+            case READ_STATE -> prepareStateRead(body);
             case READ_BINDING -> prepareBindingRead(body);
             case READ_OUTCOME -> prepareOutcomeRead(body);
             case READ_OUTCOME_FEED -> prepareFeedRead(body);
@@ -60,6 +61,14 @@ final class ReadRequests {
     private PreparedRead prepareEventRead(ByteReader body) {
         StreamDefinition stream = validator.readStream(body);
         return new EventRead(stream, validator.readEventKey(body, stream));
+    }
+
+    private PreparedRead prepareStateRead(ByteReader body) {
+        StreamDefinition stream = validator.readStream(body);
+        int keyOffset = validator.validateLocalKey(body, stream.getPrimaryKey());
+        return new StateRead(
+                stream,
+                RecordKeys.createStateKey(stream.id(), body.getArray(), keyOffset, body.getOffset() - keyOffset));
     }
 
     private PreparedRead prepareBindingRead(ByteReader body) {
@@ -168,6 +177,13 @@ final class ReadRequests {
             } else {
                 answer.writeBoolean(false);
             }
+        }
+    }
+
+    private record StateRead(StreamDefinition stream, byte[] key) implements SingleRecordRead {
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            KeyStateRecord.decodeValue(stream, stored[0]).writeMutableFields(answer);
         }
     }
 

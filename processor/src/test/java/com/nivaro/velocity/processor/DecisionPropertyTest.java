@@ -199,6 +199,8 @@ class DecisionPropertyTest {
             MERCHANTS.forEach(merchant -> checkTotals(replica, 1, merchant));
             for (String card : CARDS) {
                 checkTotals(replica, 0, card);
+                ByteReader state = replica.executeRead(FrameType.READ_STATE, REQUESTS.encodeStateRead(card), now);
+                assertThat(Answers.readFields(state, STREAM.stateFields())).isEqualTo(model.getState(card));
             }
             List<String> reasons = model.getFeedReasons();
             int skipCount = Math.max(0, reasons.size() - 100);

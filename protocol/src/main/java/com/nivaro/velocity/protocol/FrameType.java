@@ -16,6 +16,7 @@ public enum FrameType {
     READ_BINDING(22),
     READ_OUTCOME(23),
     READ_OUTCOME_FEED(24),
+    READ_STATE(65),
     PING(30),
     STATUS(31),
     CHECKPOINT(32),

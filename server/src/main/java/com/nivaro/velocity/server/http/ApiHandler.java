@@ -85,6 +85,7 @@ final class ApiHandler {
             case READ_EVENT ->
                 client.readEventAsync(path.get(3), path.get(5), path.get(6), path.get(8), getReadOptions(target))
                         .thenApply(result -> result.event() == null ? Problem.createMissingEvent(result) : result);
+            case READ_STATE -> client.readStateAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
             case DECIDE -> decide(path.get(3), path.get(5), target, headers, body);
             case FIND_OUTCOME ->
                 client.findOutcomeAsync(path.get(3), path.get(5), path.get(7), getReadOptions(target))

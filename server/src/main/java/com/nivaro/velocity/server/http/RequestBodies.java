@@ -37,12 +37,14 @@ final class RequestBodies {
 
     static Append readAppend(StrictJsonReader json) {
         Map<String, Object> members = json.readObject("event", name -> switch (name) {
-            case "id" -> json.readString(name);
+            case "id", "decision" -> json.readString(name);
             case "time" -> json.readLong(name);
-            case "fields" -> json.readObject(name, json::readScalar);
+            case "fields", "parameters" -> json.readObject(name, json::readScalar);
             case "include" -> json.readArray(name, MAX_INCLUDE_COUNT, () -> json.readString("include[]"));
             case "exclude_current" -> json.readBoolean(name);
-            default -> throw createUnknownMemberError(name, "id, time, fields, include, exclude_current");
+            default ->
+                throw createUnknownMemberError(
+                        name, "id, time, fields, include, exclude_current, decision, parameters");
         });
         Event event = Event.withId(getString(members, "id"));
         if (members.get("time") instanceof Long time) {
@@ -58,7 +60,7 @@ final class RequestBodies {
             };
         }
         return new Append(
-                event,
+                addDecision(event, members),
                 members.get("include") instanceof List<?> names
                         ? names.stream().map(String.class::cast).toList()
                         : List.of(),
@@ -108,6 +110,23 @@ final class RequestBodies {
         });
         StrictJsonReader.requireMember(members.get(arrayName), arrayName);
         return elements;
+    }
+
+    private static Event addDecision(Event event, Map<String, Object> members) {
+        if (members.get("decision") instanceof String decision) {
+            event = event.withDecision(decision);
+        }
+        if (members.get("parameters") instanceof Map<?, ?> parameters) {
+            for (Map.Entry<?, ?> parameter : parameters.entrySet()) {
+                String name = (String) parameter.getKey();
+                event = switch (parameter.getValue()) {
+                    case Long number -> event.withParameter(name, number);
+                    case Boolean flag -> event.withParameter(name, flag);
+                    default -> event.withParameter(name, (String) parameter.getValue());
+                };
+            }
+        }
+        return event;
     }
 
     private static String getString(Map<String, Object> members, String name) {

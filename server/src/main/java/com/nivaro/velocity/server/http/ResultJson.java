@@ -9,6 +9,7 @@ import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadAnswer;
 import com.nivaro.velocity.client.ReadResult;
+import com.nivaro.velocity.client.StateResult;
 import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -81,6 +82,7 @@ public final class ResultJson {
             case AppendResult result -> writeAppend(json, result);
             case ReadResult result -> writeRead(json, result);
             case EventResult result -> writeEvent(json, result);
+            case StateResult result -> writeFreshness(writeMember(json, "state", result.state()), result);
             case DecisionResult result -> writeDecision(json, result);
             case OutcomePage page ->
                 writeMember(json, "outcomes", page.outcomes()).writeStringProperty("cursor", page.cursor());
@@ -112,6 +114,11 @@ public final class ResultJson {
 
     private static void writeAppend(JsonGenerator json, AppendResult result) {
         json.writeStringProperty("status", result.isDuplicate() ? "duplicate" : "applied");
+        DecisionResult decision = result.decision();
+        if (decision != null) {
+            writeOutcome(json, decision);
+            writeUpdatedValues(json, decision);
+        }
         writeAggregates(json, result.aggregates()).writeNumberProperty("as_of", result.asOf());
         writePositionAndToken(json, result);
         if (result.isDuplicate()) {
@@ -149,18 +156,31 @@ public final class ResultJson {
         writeFreshness(json, result);
     }
 
-    private static void writeDecision(JsonGenerator json, DecisionResult result) {
+    private static void writeOutcome(JsonGenerator json, DecisionResult result) {
         json.writeStringProperty("outcome", result.approved() ? "approved" : "declined");
         if (!result.approved()) {
             json.writeStringProperty("reason", result.reason());
         }
         json.writeStringProperty("decision_id", result.decisionId().toString())
                 .writeBooleanProperty("replayed", result.replayed());
+    }
+
+    private static void writeUpdatedValues(JsonGenerator json, DecisionResult result) {
+        writeMember(json, "fields", result.values());
+        if (!result.state().isEmpty()) {
+            writeMember(json, "state", result.state());
+        }
+    }
+
+    private static void writeDecision(JsonGenerator json, DecisionResult result) {
+        writeOutcome(json, result);
         writePositionAndToken(json, result);
-        writeMember(json, "fields", result.values()).writeNumberProperty("time", result.time());
-        json.writeStringProperty("decision", result.decision())
-                .writeStringProperty("idempotency_key", result.idempotencyKey())
-                .writeStringProperty("key", result.key());
+        writeUpdatedValues(json, result);
+        json.writeNumberProperty("time", result.time()).writeStringProperty("decision", result.decision());
+        if (!result.idempotencyKey().isEmpty()) {
+            json.writeStringProperty("idempotency_key", result.idempotencyKey());
+        }
+        json.writeStringProperty("key", result.key());
         if (result.eventId() != null) {
             json.writeStringProperty("event_id", result.eventId());
         }

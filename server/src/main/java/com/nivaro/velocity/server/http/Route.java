@@ -11,6 +11,7 @@ enum Route {
     APPEND_BATCH(HttpMethod.POST, "/v1/streams/*/events/batch", "include exclude_current"),
     READ_KEYS(HttpMethod.POST, "/v1/streams/*/keys/read", "min_position max_staleness_ms sources"),
     READ_EVENT(HttpMethod.GET, "/v1/streams/*/keys/*/*/events/*", "min_position max_staleness_ms"),
+    READ_STATE(HttpMethod.GET, "/v1/streams/*/keys/*/*/state", "min_position max_staleness_ms"),
     DECIDE(HttpMethod.POST, "/v1/streams/*/decisions/*", ""),
     FIND_OUTCOME(HttpMethod.GET, "/v1/streams/*/decisions/*/outcomes/*", "min_position max_staleness_ms"),
     READ_OUTCOMES(HttpMethod.GET, "/v1/streams/*/outcomes", "after limit min_position max_staleness_ms"),

@@ -29,7 +29,7 @@ final class RouteAccess {
             // Load balancers and orchestrators probe without credentials, and learn one bit.
             case HEALTH, READINESS -> Access.PUBLIC;
             case APPEND, APPEND_BATCH -> Access.APPEND_TO_STREAM;
-            case READ_KEY, READ_KEYS, READ_EVENT, READ_OUTCOMES -> Access.READ_STREAM;
+            case READ_KEY, READ_KEYS, READ_EVENT, READ_STATE, READ_OUTCOMES -> Access.READ_STREAM;
             case DECIDE -> Access.DECIDE_ON_STREAM;
             case FIND_OUTCOME -> Access.READ_STREAM_OUTCOME;
             case STATUS -> Access.READ_ANY_STREAM;

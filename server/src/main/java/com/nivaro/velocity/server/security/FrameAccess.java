@@ -16,7 +16,7 @@ public final class FrameAccess {
             case PING -> Access.AUTHENTICATED;
             case APPEND -> Access.APPEND_TO_STREAM;
             case BIND, DECIDE -> Access.DECIDE_ON_STREAM;
-            case READ_AGGREGATES, READ_EVENT, READ_OUTCOME_FEED -> Access.READ_STREAM;
+            case READ_AGGREGATES, READ_EVENT, READ_STATE, READ_OUTCOME_FEED -> Access.READ_STREAM;
             case READ_OUTCOME -> Access.READ_STREAM_OUTCOME;
             // Idempotency keys are shared by all streams, and a binding tells only that one is in use.
             case READ_BINDING -> Access.READ_ANY_STREAM_OUTCOME;
