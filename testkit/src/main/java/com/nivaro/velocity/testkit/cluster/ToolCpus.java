@@ -12,12 +12,20 @@ import com.nivaro.velocity.testkit.os.CpuSet;
 public record ToolCpus(CpuSet delayLine, CpuSet senders, CpuSet clients) {
     private static final int MIN_CLIENT_CPU_COUNT = 5;
 
+    /** Thousands of connections need two delay line threads per zone, and eight CPUs for their clients. */
+    private static final int MIN_CPU_COUNT_FOR_TWO_QUEUES = 17;
+
     public static ToolCpus divideCpus(CpuSet cpus) {
         int zoneCount = ClusterLayout.ZONE_COUNT;
         int dedicatedCount = Math.clamp((cpus.getCount() - MIN_CLIENT_CPU_COUNT) / zoneCount, 0, 2) * zoneCount;
+        int delayLineCount = Math.min(zoneCount, dedicatedCount);
+        if (cpus.getCount() >= MIN_CPU_COUNT_FOR_TWO_QUEUES) {
+            dedicatedCount += zoneCount;
+            delayLineCount += zoneCount;
+        }
         return new ToolCpus(
-                dedicatedCount == 0 ? cpus : cpus.getSubset(0, zoneCount),
-                cpus.getSubset(Math.min(zoneCount, dedicatedCount), dedicatedCount),
+                dedicatedCount == 0 ? cpus : cpus.getSubset(0, delayLineCount),
+                cpus.getSubset(delayLineCount, dedicatedCount),
                 cpus.getSubset(dedicatedCount, cpus.getCount()));
     }
 }

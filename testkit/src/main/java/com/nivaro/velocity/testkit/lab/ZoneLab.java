@@ -35,7 +35,7 @@ public record ZoneLab(int id, long pid, String logFile, long roundTripMicros, bo
     private static final List<String> SUPERVISOR_JVM_OPTIONS = List.of(
             "-XX:+UseSerialGC",
             "-Xmx128m",
-            "-XX:MaxDirectMemorySize=256m",
+            "-XX:MaxDirectMemorySize=512m",
             "-XX:+PerfDisableSharedMem",
             "--enable-native-access=ALL-UNNAMED");
 
