@@ -44,7 +44,14 @@ public record ClusterStatus(
     public record Partition(int partition, int ownerNodeId, long epoch, List<Replica> replicas) {}
 
     /** One replica. {@link ShardStatus.Replica} describes the components. */
-    public record Replica(int nodeId, String role, long epoch, long offset, long stalenessMillis, String problem) {}
+    public record Replica(int nodeId, String role, long epoch, long offset, long stalenessMillis, String problem) {
+        private static final long MAX_STALENESS_MILLIS = 2000;
+
+        /** Returns whether the replica was proven current within the last 2 s. */
+        public boolean isCurrent() {
+            return stalenessMillis >= 0 && stalenessMillis <= MAX_STALENESS_MILLIS;
+        }
+    }
 
     /** A replica on its way to another node of its zone. */
     public record Move(int partition, int fromNodeId, int toNodeId) {}

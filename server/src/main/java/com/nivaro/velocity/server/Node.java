@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server;
 
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.FrameType;
@@ -22,6 +24,7 @@ import com.nivaro.velocity.server.network.PeerAddresses;
 import com.nivaro.velocity.server.network.PeerMonitor;
 import com.nivaro.velocity.server.network.ShardThread;
 import com.nivaro.velocity.server.security.NodeSecurity;
+import com.nivaro.velocity.server.storage.BackgroundScrub;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
@@ -167,7 +170,13 @@ public final class Node implements AutoCloseable {
                 .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
-        register(startGateway(self, tls, security));
+        String localServer = getLocalServer(self, tls);
+        register(HttpGateway.start(config.httpAddress(), localServer, self.zone(), tls, security, this::isServing));
+        VelocityClientBuilder localClient =
+                VelocityClient.builder().servers(localServer).tls(tls).credential(security.getNodeCredential());
+        monitor.addCounterSource(
+                register(new BackgroundScrub(config, checkpoints.partitions(), localClient, replicas::rebuildReplica))
+                        ::addCounters);
         if (pinner != null) {
             // Not earlier: thread pools are sized by the CPU count, which is that of the calling thread's affinity.
             repeatTask(scheduler, pinner::pinThreads, SLOW_TASK_INTERVAL);
@@ -180,15 +189,14 @@ public final class Node implements AutoCloseable {
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
     }
 
-    private HttpGateway startGateway(NodeAddress self, @Nullable NodeTls tls, NodeSecurity security) {
+    private String getLocalServer(NodeAddress self, @Nullable NodeTls tls) {
         InetAddress host = config.listenAddress().getAddress();
         // The certificate is valid only for the advertised host.
-        String localServer = tls != null
+        return tls != null
                 ? NetUtil.toSocketAddressString(self.host(), self.port())
                 : NetUtil.toSocketAddressString(new InetSocketAddress(
                         host.isAnyLocalAddress() ? InetAddress.getLoopbackAddress() : host,
                         config.listenAddress().getPort()));
-        return HttpGateway.start(config.httpAddress(), localServer, self.zone(), tls, security, this::isServing);
     }
 
     private ScheduledExecutorService startPeriodicTasks(

@@ -13,8 +13,11 @@ import java.nio.file.FileStore;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,6 +33,7 @@ final class ResourceMonitor implements NodeResources {
     private static final long MAX_PAGE_RESERVE_BYTES = 256L << 20;
 
     private final NodeConfig config;
+    private final List<Consumer<Map<String, Long>>> counterSources = new CopyOnWriteArrayList<>();
     private final Path stateDirectory;
     private final WriteAheadLog log;
     private final FileStore disk;
@@ -65,11 +69,16 @@ final class ResourceMonitor implements NodeResources {
     @Override
     public void addCounters(Map<String, Long> counters) {
         log.addCounters(counters);
+        counterSources.forEach(source -> source.accept(counters));
         counters.put("state_disk_bytes", stateDiskBytes);
         counters.put("free_disk_bytes", freeDiskBytes);
         counters.put("native_memory_bytes", NativeMemory.getAllocatedBytes());
         counters.put("memory_budget_bytes", config.memoryBudgetBytes());
         counters.put("process_cpu_nanos", system.getProcessCpuTime());
+    }
+
+    void addCounterSource(Consumer<Map<String, Long>> source) {
+        counterSources.add(source);
     }
 
     void updateShortage() {

@@ -11,8 +11,6 @@ import java.util.Map;
 
 /** Chooses the replica that each partition is copied from. */
 final class BackupSources {
-    private static final long MAX_STALENESS_MILLIS = 2000;
-
     private BackupSources() {}
 
     /**
@@ -28,8 +26,7 @@ final class BackupSources {
                     ? previousNodeIds.get(partition.partition())
                     : NodeAddress.NO_NODE;
             int nodeId = partition.replicas().stream()
-                    .filter(replica ->
-                            replica.stalenessMillis() >= 0 && replica.stalenessMillis() <= MAX_STALENESS_MILLIS)
+                    .filter(ClusterStatus.Replica::isCurrent)
                     .map(ClusterStatus.Replica::nodeId)
                     .min(Comparator.<Integer, Boolean>comparing(id -> id != previousNodeId)
                             .thenComparing(id -> id == partition.ownerNodeId())

@@ -12,6 +12,7 @@ import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +41,7 @@ public record NodeConfig(
         boolean pinsThreads,
         long memoryBudgetBytes,
         long walSizeLimitBytes,
+        long scrubIntervalMillis,
         long clockOffsetMillis) {
     private static final int MAX_SHARD_COUNT = 256;
     private static final int MAX_DEFAULT_SHARD_COUNT = 16;
@@ -64,6 +66,7 @@ public record NodeConfig(
             "pin_threads",
             "memory_budget",
             "wal_size_limit",
+            "scrub_interval",
             "clock_offset");
 
     /** Reads {@code file} and the schema file that it names. Every exception names the file and the cause. */
@@ -104,6 +107,9 @@ public record NodeConfig(
                 root.hasKey("wal_size_limit")
                         ? root.getSizeBytes("wal_size_limit")
                         : WalOptions.DEFAULT_SIZE_LIMIT_BYTES,
+                root.hasKey("scrub_interval")
+                        ? root.getDurationMillis("scrub_interval")
+                        : Duration.ofDays(1).toMillis(),
                 root.hasKey("clock_offset") ? root.getDurationMillis("clock_offset") : 0);
     }
 

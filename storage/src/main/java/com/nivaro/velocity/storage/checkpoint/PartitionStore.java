@@ -257,7 +257,7 @@ public final class PartitionStore implements AutoCloseable {
         return paths.getIncoming();
     }
 
-    private CheckpointSender.@Nullable Snapshot createSnapshot(long minimumIndex) throws IOException {
+    CheckpointSender.@Nullable Snapshot createSnapshot(long minimumIndex) throws IOException {
         return this.<CheckpointSender.@Nullable Snapshot>callWithLock(updateLock, current -> {
             if (manifest.checkpoint() == null || manifest.getIndex() < minimumIndex) {
                 return null;

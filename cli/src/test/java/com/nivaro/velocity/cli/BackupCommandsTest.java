@@ -1,0 +1,70 @@
+package com.nivaro.velocity.cli;
+
+import static com.nivaro.velocity.cli.CommandResult.runCommand;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.cluster.LocalSecrets;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+
+/** The backup and restore commands on node processes, with TLS and credentials. */
+@Tag("extended")
+final class BackupCommandsTest {
+    private static final String REFUND = "decide transactions refund --key c1 --event-id t1 amount=2500 --json";
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void restoresOntoMoreNodesAndAllowsDecisionsOnceTheLossIsAccepted() {
+        Path source = directory.resolve("source");
+        Path restored = directory.resolve("restored");
+        Path target = directory.resolve("backups");
+        String restore = "restore %s --nodes 6 --shards 1 --json".formatted(target);
+        String secretOption = " --secret-file " + new LocalSecrets(source).getSecretFile();
+        try {
+            runCommand("cluster start --tls --auth --shards 1", source).getOutput();
+            runCommand("append transactions --id t1 card=c1 merchant=m1 amount=2500", source)
+                    .getOutput();
+            runCommand(REFUND + " --idempotency-key r1", source).getOutput();
+            JsonNode backup = runCommand("backup --json " + target, source).getJson();
+            runCommand("append transactions --id t2 card=c1 merchant=m1 amount=1", source)
+                    .getOutput();
+            assertThat(runCommand(restore + secretOption, source).getError()).contains("is not empty");
+            runCommand("cluster stop", source).getOutput();
+
+            assertThat(runCommand("backup list", "--json", target).getJson().at("/backups/0/id"))
+                    .isEqualTo(backup.get("id"));
+            assertThat(runCommand("backup verify", "--json", target).getOutput())
+                    .contains("intact");
+            assertThat(runCommand("backup prune --keep 0", "--json", target).getError())
+                    .contains("at least 1");
+            assertThat(runCommand(restore, restored).getError()).contains("secret");
+            assertThat(restored).doesNotExist();
+
+            JsonNode result = runCommand(restore + secretOption, restored).getJson();
+            assertThat(result.get("cluster_id")).isNotEqualTo(backup.get("cluster_id"));
+            for (String key : List.of("card c1", "merchant m1")) {
+                assertThat(runCommand("get --json transactions " + key, restored)
+                                .getJson()
+                                .at("/aggregates/count_5m")
+                                .asInt())
+                        .isEqualTo(1);
+            }
+            assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getError())
+                    .contains("restore_not_accepted", "velocity restore accept");
+            assertThat(runCommand("restore accept --json", restored).getJson().get("lost_since"))
+                    .isEqualTo(backup.get("cut_time"));
+            assertThat(runCommand(REFUND + " --idempotency-key r2", restored).getOutput())
+                    .contains("exceeds_refundable_amount");
+        } finally {
+            new LocalCluster(source).deleteCluster();
+            new LocalCluster(restored).deleteCluster();
+        }
+    }
+}

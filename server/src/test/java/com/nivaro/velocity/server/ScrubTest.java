@@ -1,0 +1,93 @@
+package com.nivaro.velocity.server;
+
+import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Bytes that change on disk while a node runs. */
+@Tag("extended")
+final class ScrubTest {
+    private static final String STREAM = "transactions";
+    private static final int EVENT_COUNT = 200;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void rebuildsDamagedReplicasWithoutARestartButOnlyWhileBothPeersAreHealthy() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "scrub_interval: 200ms\n")) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                IntStream.range(0, EVENT_COUNT).forEach(number -> client.append(STREAM, createEvent(number)));
+                client.checkpoint();
+                cluster.stopNode(3);
+                flipBit("partition-0", "glob:**/records/*.sst");
+                flipBit("partition-1", "glob:**/window-*");
+                waitUntil("the scrub finds the damage", () -> getCounter(client, "damaged_replica_count") == 2);
+                long scrubbedBytes = getCounter(client, "scrubbed_bytes");
+                waitUntil("the scrub continues", () -> getCounter(client, "scrubbed_bytes") > 2 * scrubbedBytes);
+                assertThat(getCounter(client, "rebuilt_replica_count")).isZero();
+
+                cluster.startNode(3);
+                waitUntil("the replicas are rebuilt", () -> getCounter(client, "rebuilt_replica_count") == 2);
+                ReadOptions onRebuiltNode = ReadOptions.DEFAULTS.withPinnedNode(1);
+                waitUntil("the cluster is healthy", () -> client.getStatus().isHealthy());
+                for (int number = 0; number < EVENT_COUNT; number++) {
+                    assertThat(client.readEvent(STREAM, "card-" + number, "event", onRebuiltNode)
+                                    .event())
+                            .isNotNull();
+                }
+                assertThat(client.read(STREAM, "merchant", "merchant", onRebuiltNode)
+                                .aggregates()
+                                .getLong("count_5m"))
+                        .isEqualTo(EVENT_COUNT);
+                assertThat(getCounter(client, "damaged_replica_count")).isZero();
+            }
+        }
+    }
+
+    private static Event createEvent(int number) {
+        return Event.withId("event")
+                .with("card", "card-" + number)
+                .with("merchant", "merchant")
+                .with("amount", 1);
+    }
+
+    private static long getCounter(VelocityClient client, String name) {
+        return client.getStatusAsync(Duration.ofMillis(300))
+                .join()
+                .nodes()
+                .getFirst()
+                .counters()
+                .getOrDefault(name, -1L);
+    }
+
+    /** Changes a byte near the start of a file of node 1, where a record file has its first data block. */
+    private void flipBit(String partitionName, String pattern) throws IOException {
+        Path store = directory.resolve("data-1/state", partitionName, "store-1");
+        try (Stream<Path> paths = Files.walk(store)) {
+            Path path = paths.filter(store.getFileSystem().getPathMatcher(pattern)::matches)
+                    .findFirst()
+                    .orElseThrow();
+            try (var content = new RandomAccessFile(path.toFile(), "rwd")) {
+                content.seek(20);
+                int value = content.read();
+                content.seek(20);
+                content.write(value ^ 1);
+            }
+        }
+    }
+}
