@@ -4,15 +4,18 @@ import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 
 /**
- * Measures the memory per card of {@code examples/fraud-rules.yaml}, and the CPU time of each function on one key as
+ * Measures the memory per card of {@code examples/fraud-rules.yaml}, restarts as history grows, and the CPU time of each function on one key as
  * it grows to four million entries. The command is in {@code journal/aggregates.md}.
  */
 final class AggregateBenchmark {
@@ -33,6 +36,7 @@ final class AggregateBenchmark {
         benchmark.measureMemory(card, 1, 2 * HOUR);
         benchmark.measureMemory(card, 5, 0);
         benchmark.measureMemory(card, 5, 48 * HOUR);
+        measureRestarts();
         for (String function : List.of("sum", "min", "count_distinct, cap: 10000000", "first", "last")) {
             for (int eventCount : List.of(1_000_000, 1000, 4_000_000)) {
                 benchmark.measureHotKey(function, eventCount);
@@ -99,6 +103,51 @@ final class AggregateBenchmark {
                     appendNanos,
                     readNanos,
                     windows.getColumns().getStore().getAllocatedBytes() / eventCount);
+        }
+    }
+
+    /** Appends to a lifetime sum of 200,000 keys, with a checkpoint every 100,000 events. */
+    private static void measureRestarts() {
+        String text = "streams: {s: {fields: {k: string, v: int}, primary_key: k, aggregates: {k: {a: "
+                + "{function: sum, field: v, window: lifetime}}}}}";
+        Requests requests = new Requests(Schema.parse(text, "benchmark"), 0);
+        List<CheckpointCut> cuts = new ArrayList<>();
+        try (PartitionState state = new PartitionState(requests.schema(), 0, 1, 1, null)) {
+            for (int count = 1; count <= 16_000_000; count++) {
+                byte[] body = requests.encodeAppend("e" + count, "k" + count % 200_000, null, Map.of("v", 2500));
+                ByteWriter entry = new ByteWriter().writeLong(START_TIME + count);
+                state.prepareWrite(FrameType.APPEND, new ByteReader(body))
+                        .writeCommand(new byte[1][], START_TIME + count, entry);
+                state.applyEntry(1, entry.toByteArray(), 0, null);
+                state.sweep();
+                if (count % 100_000 == 0) {
+                    CheckpointCut cut = state.beginCheckpoint();
+                    state.completeCheckpoint();
+                    cuts.add(cut);
+                    cuts.removeIf(older -> cut.logTime() >= older.windowExpiryTime());
+                }
+                if (count % 1_000_000 == 0 && Integer.bitCount(count / 1_000_000) == 1) {
+                    measureRestart(requests.schema(), cuts, count);
+                }
+            }
+        }
+    }
+
+    private static void measureRestart(Schema schema, List<CheckpointCut> cuts, int eventCount) {
+        List<byte[]> chunks =
+                cuts.stream().flatMap(cut -> cut.windowChunks().stream()).toList();
+        try (PartitionState state =
+                new PartitionState(schema, 0, 1, 2, cuts.getLast().encodeMetadata())) {
+            long nanos = measureNanos(1, _ -> chunks.forEach(state::replayWindowChunk));
+            System.out.printf(
+                    "after %d events: last checkpoint %d KB, restart replays %d KB in %d ms%n",
+                    eventCount,
+                    cuts.getLast().windowChunks().stream()
+                                    .mapToLong(chunk -> chunk.length)
+                                    .sum()
+                            / 1000,
+                    chunks.stream().mapToLong(chunk -> chunk.length).sum() / 1000,
+                    nanos / 1_000_000);
         }
     }
 

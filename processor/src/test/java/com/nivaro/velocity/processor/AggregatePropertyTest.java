@@ -132,6 +132,10 @@ class AggregatePropertyTest {
         }
 
         private AggregateModel drawAggregate() {
+            if (random.nextInt(12) == 0) {
+                // A correction of 65 bits in the store of exact sums is otherwise rare.
+                return new AggregateModel("sum", "score", WINDOWS.get(1), IMMUTABLE_FILTERS.getFirst());
+            }
             String function = pick(List.of("count", "sum", "avg", "min", "max", "count_distinct", "first", "last"));
             String field = switch (function) {
                 case "count" -> "";

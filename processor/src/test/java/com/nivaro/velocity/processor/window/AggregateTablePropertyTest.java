@@ -66,8 +66,8 @@ class AggregateTablePropertyTest {
                 }
             }
             checkpoint.forEach(input -> input.accept(restored));
-            for (long asOf = logTime; asOf < logTime + WINDOW_MILLIS + 1000; asOf += 701) {
-                for (int keyIndex = 0; keyIndex < 8; keyIndex++) {
+            for (long asOf = logTime; asOf < logTime + WINDOW_MILLIS + 1000; asOf += 61) {
+                for (int keyIndex = 0; keyIndex < 4; keyIndex++) {
                     checkKey(restored, function, keyIndex, asOf);
                 }
             }
