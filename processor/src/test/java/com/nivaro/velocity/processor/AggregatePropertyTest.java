@@ -116,7 +116,8 @@ class AggregatePropertyTest {
                         case 0, 1 -> replica.advanceCheckpoint();
                         case 2, 3, 4 -> replica.getState().sweep();
                         case 5 -> restartRarely();
-                        case 6, 7 -> updateEvent(pick(events), step);
+                        case 6 -> updateEvent(pick(events), step);
+                        case 7, 10 -> updateEvent(events.getLast(), step);
                         case 8, 9 -> checkKeys(pick(events));
                         default -> appendEvent();
                     }
