@@ -130,6 +130,27 @@ class MoveScenariosTest {
         }
     }
 
+    @Test
+    void provesNoReadOfALearnerThroughADeposedOwner() {
+        try (Scenario scenario = createScenario()) {
+            // The move waits for node 5, so node 4 stays a learner.
+            scenario.cluster.getNode(5).kill();
+            scenario.cluster.getMetadata().moveReplica(0, 4);
+            scenario.cluster.getMetadata().moveReplica(0, 5);
+            Append charge = scenario.createCharge(100);
+            ReadAggregates read = new ReadAggregates(false, charge.card(), Bounds.LINEARIZABLE);
+            scenario.read(read, 4);
+            scenario.network.splitNodes(id -> SimulatedCluster.getZoneIndex(id) == 0);
+            List.of(1, 4).forEach(nodeId -> scenario.cluster.getNode(nodeId).setPaused(true));
+            scenario.append(charge);
+            List.of(1, 4).forEach(nodeId -> scenario.cluster.getNode(nodeId).setPaused(false));
+
+            assertThat(scenario.sendOnce(read, 4)).isInstanceOf(Refusal.class);
+            scenario.network.healAllNodes();
+            scenario.cluster.getNode(5).start();
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 4})
     void completesTheMoveAfterADiskIsLostInTheJointConfiguration(int nodeId) {
