@@ -50,7 +50,7 @@ A false positive rate of 0.7% looked harmless, but p99.9 is decided by anything 
 refunds that read the disk. The larger filter costs about 1.1 more bytes of memory per record. Direct I/O is not used: its gain
 is within noise, it was worse at 1,000,000/s (49 against 30 ms), and it needs a fallback for file systems without it.
 
-## Compaction in long runs: unsolved
+## Compaction in long runs
 
 Both 10-minute runs at 250,000/s had a p99.9 of 46 ms, though short runs have 12 ms. Default card reads, which need no fsync, stayed
 at 11 ms. The second run sampled `/proc/diskstats` every second:
@@ -64,8 +64,7 @@ at 11 ms. The second run sampled `/proc/diskstats` every second:
 
 The tail correlates with bytes read (0.52) and with steal time (0.50), hardly with discards (0.14), so our first guess, file
 deletion, was wrong. All partitions reach their tenth checkpoint together, so compactions come in waves at the full paced rate.
-To try next: stagger the first compaction of each partition, pace closer to the average need, use direct reads (which had the
-fewest slow log writes above), and give each node its own disk.
+The cause and the fix, direct I/O after all, are in [background I/O](background-io.md).
 
 ## What bounds 1,000,000/s
 
@@ -78,5 +77,4 @@ The machine is full: 21 CPUs for nodes, 3 for the delay line, 3 for senders, and
 Variable-length integers were 9% of a shard's profile. Encoding and decoding them without a loop changed `ApplyBenchmark`'s apply
 from 792, 1,160 and 1,132 ns to 846, 1,057 and 1,090 ns in alternating runs on a shared machine, which is noise, so the loops stay.
 
-Not tried: prefetching the record lookups of a batch of requests (6% of a shard),
-answering from the follower in the client's zone (saves a round trip), and placing partitions by load.
+Not tried: answering from the follower in the client's zone (saves a round trip), and placing partitions by load.

@@ -36,7 +36,7 @@ unmaps pages on a background thread.
 
 ## Layout
 
-- A 32-byte slot holds a key of up to 11 bytes and either one entry or a handle. The table is extendible hashing over
+- A 32-byte slot (since widened to 40: [background I/O](background-io.md)) holds a key of up to 11 bytes and either one entry or a handle. The table is extendible hashing over
   64 KiB segments, with a skewed hash so that segments split at different times.
 - An entry is 8 bytes: a modular time, a count and an amount. A large value takes several entries of equal time, so there
   is one format and nothing wraps.

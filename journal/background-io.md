@@ -1,0 +1,71 @@
+# Background I/O and the tail
+
+The machine and method are those of [write pacing](write-pacing.md): three nodes of 7 CPUs on one virtual disk, one run per row.
+
+## Problem
+
+Ten-minute runs at 250,000/s had a p99.9 of 46 ms, and short runs 12 ms. The tail came in waves, with compaction, and followed
+the bytes read from the disk ([thread placement](thread-placement.md)).
+
+## What delays a log write
+
+`fio` ran three log writers (32 KiB, `O_DIRECT` and `O_DSYNC`, 900 writes/s each) beside one kind of background work, for 7 s,
+three times. The first round followed a 16 GiB write, which the host was probably still flushing.
+
+| Background work | p99.9 of a log write, ms |
+|---|---|
+| None | 12.4, 0.7, 0.8 |
+| Cached writes at 450 MiB/s, synced every MiB | 6.2, 2.4, 3.0 |
+| Direct writes at 450 MiB/s | 1.5, 1.3, 2.3 |
+| Cached sequential reads at 120 MiB/s | 17.2, 12.4, 5.0 |
+| Direct sequential reads at 120 MiB/s | 0.8, 1.1, 0.8 |
+| Random 8 KiB reads, 2,400/s | 0.8, 1.4, 0.8 |
+| Deleting 8 GiB | 22.4, 32.6, 26.1 |
+
+Bandwidth is harmless; the page cache is not. The device's read-ahead is 8 MiB, and one such request occupies its only queue.
+
+## Options
+
+500,000/s for 50 s, with checkpoints of 16 MiB so that compaction runs throughout.
+
+| RocksDB's I/O | Obsolete files shrink by | Log writes over 6 ms | p99.9 ms | Refund p99.9 ms | CPU µs |
+|---|---|---:|---:|---:|---:|
+| Cached (the hypervisor took 28 CPU seconds) | 8 MiB | 829 | 146.8 | 195 | 22.6 |
+| Cached | 1 MiB | 248 | 19.6 | 38 | 21.2 |
+| **Direct (chosen)** | 8 MiB | 14 | 13.7 | 29 | 19.1 |
+| Direct | 1 MiB | 31 | 14.0 | 30 | 18.9 |
+
+An earlier comparison had called direct I/O's gain noise: its runs were 22 s long and compacted little. Checkpoint transfers and
+backups now read directly too. The cost is that the page cache no longer helps lookups, so the block cache is their only cache.
+Staggering the partitions' first compactions, which was the planned fix, was not needed.
+
+## What bounds higher rates
+
+With compaction running (checkpoints of 24 or 32 MiB):
+
+| Rate | Variant | Disk reads, writes, MiB/s | Log writes over 12 ms | p99.9 ms |
+|---:|---|---|---:|---|
+| 800,000 | | 177, 579 | 16 | 31.9 |
+| 800,000 | LZ4 | 158, 548 | 241 | 13 to 20 for 20 s, then up to 180 |
+| 1,000,000 | | 105, 601 | 2,152 | over 2,000; 1.8% refused |
+| 1,000,000 | Data on tmpfs | 0, 0 | 0 | 25.8 (p99 14.6; 0.24% late) |
+
+1. **The shared disk.** A node writes about 200 bytes per event (log 80, records 60, window inputs 45, filter 15), and each round of
+   compaction reads and writes the 60 again. Three nodes at 1,000,000/s need about 1 GB/s, and this disk stalls from about 700 MiB/s.
+   A node with a disk of its own needs a third of that.
+2. **Background CPUs.** On tmpfs, checkpoints (0.9 CPUs) and compaction (0.6) waited 2 s per second for the two CPUs that a 7-CPU node
+   leaves them. A Java thread that waits there delays a safepoint, and so every shard: 51 of 358 safepoints took over 2 ms.
+
+LZ4 saved 11% of the record bytes for 0.2 µs per event, so it stays off. A record store without sorting (an append-only file and an
+index of 8 bytes per record) would save about 1.5 µs and most compaction I/O. It was not built: key state, lifetime windows and
+retention need the garbage collection that RocksDB provides.
+
+## Smaller changes
+
+| Change | Gain by itself |
+|---|---|
+| Keys of up to 19 bytes inside a 40-byte slot, instead of 11 in 32 | With 17-byte keys, `ApplyBenchmark`'s apply took 1,233, 1,089 and 1,077 ns against 1,193, 1,243 and 1,131, and its sweep 50 against 75 ns |
+| The owner looks up 32 writes together, to overlap cache misses | `RecordIndex.findEntry` was 4.6% of a shard's profile, and is under 0.8%; the prefetch of the filter costs 0.8% |
+| Inlining limits, compact object headers, AVX2 only, the parallel collector | None beyond noise in `ApplyBenchmark` (1,050 to 1,310 ns); not kept |
+| Twice the write rate limits and half the longest pause, at 250,000/s | p50 6.5 instead of 7.6 ms, for 31 instead of 26 µs and a delay line at 78%; not kept |
+| `PerMethodTrapLimit=0` ([failover](failover.md)), at 800,000/s | Costs nothing measurable: shards used 2.74 and 2.64 CPUs with it, 2.77 and 2.67 without |
