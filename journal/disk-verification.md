@@ -16,6 +16,8 @@ but does not vote, count in a quorum or confirm a read. It becomes verified when
 3. The replicas known to have lost their disks are not a majority, unless the highest epoch is 0, as in a new cluster.
 4. It has synced the highest epoch, with its vote in that epoch marked as used.
 
+[Membership changes](membership.md) add rules for learners and for a voter that restarts during a move.
+
 "Lost" is part of the hard state, so a restart does not turn an emptied disk into a merely unverified one.
 
 ## What the paper version left open
