@@ -31,6 +31,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Backs one cluster up under load. The tests that restore or damage the result share it. */
+@Tag("extended")
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 @SuppressWarnings("NullAway.Init")
 final class BackupRestoreTest {
@@ -192,7 +193,6 @@ final class BackupRestoreTest {
     }
 
     @Test
-    @Tag("extended")
     void completesWhenASourceNodeStopsDuringTheCopy() throws Exception {
         Path copy = directory.resolve("resumed");
         List<String> messages = new ArrayList<>();

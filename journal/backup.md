@@ -1,0 +1,76 @@
+# Backup, restore and scrub
+
+## The problem
+
+Partitions checkpoint at different instants, and three dependencies cross them:
+
+| A partition has | Another partition must have |
+|---|---|
+| delivered a delta | the event that made it, or the merchant counts an event that does not exist |
+| trimmed a delta | delivered it, or the merchant misses the event for ever |
+| an outcome | its binding, or a lookup misses it and the key can be used again elsewhere |
+
+Every partition is the source and the destination of every other, so no order of copying satisfies these.
+
+## Options for the cut
+
+Only the last was built; the others were rejected on paper.
+
+| Option | Why not |
+|---|---|
+| Rebuild secondary keys from the event records at restore | Reads all records, and must interpret every kind of window, lifetime ones included. |
+| Hold trimming, and copy checkpoints | Keeps the deltas that a destination lacks, but cannot take back those of a destination that is ahead. |
+| Hold deltas and bindings cluster-wide while all partitions freeze a checkpoint | Stalls merchant reads and refunds for several cluster-wide rounds, and for longer if one node is slow. |
+| Chandy-Lamport markers in the delta protocol | Changes the data path, needs a checkpoint at an exact entry, and misses bindings, which travel through clients. |
+| Checkpoint plus log, and search the latest consistent cut at restore | Needs a vector of delta numbers for each entry, and every partition's log on every restoring node. |
+| **Checkpoint plus log, cut by kind of command** | Chosen. |
+
+The dependencies form a chain of kinds: trim, delivery, write, binding. No kind depends on an earlier one, since a decision reads only its
+primary key. So each kind can end at its own barrier, and a barrier is one freshness round on one replica per partition. Nothing waits, no
+window is interpreted, and a partition is restored without reading any other. An omitted command is replaced by an empty one, which keeps
+the positions in stored outcomes true. The price is that a restore loads each partition's windows once to replay its entries.
+
+Entries are recorded in memory from the request for the checkpoint to the last barrier. A checkpoint beforehand keeps that time short.
+
+## What the tests can detect
+
+The first test took a backup of an in-process cluster under load and compared the restored one with a model. It still passed when the
+replay kept every command but digests: the partitions reach each barrier too close together. It failed only when no entry after the
+checkpoint step was replayed. `BackupEntriesTest` therefore interleaves commands and barriers at random. Keeping trims, ending deliveries
+one step later, and ending bindings one step earlier each make it fail.
+
+## Incremental copies
+
+Catch-up offers a hash of every block, which resumes well but would read all 200 GB at both ends for every backup. File names cannot
+identify content either: each replica numbers its own files, and starts again after a rebuild. A file is therefore identified by its name,
+size and last 16 KiB, where RocksDB keeps a unique id and a chunk file its running checksum. Only a partial file uses the block offers.
+Hard links between backups were rejected because many network file systems lack them.
+
+## Measurements
+
+One run each, with 3 nodes and 12 partitions on one 32-core machine whose load average from other work was about 50. Times include the
+start of the JVM.
+
+| Command | Size | Time |
+|---|---|---|
+| First backup, at 250,000 events/s | 561 MB | 10.2 s |
+| Next backup | 131 of 678 MB copied | 5.3 s |
+| Backup without changes | 0 of 678 MB copied | 3.4 s |
+| `backup verify` | 692 MB, in the page cache | 2.5 s |
+| `restore --directory`, until all nodes serve | 3 × 678 MB | 24 s |
+
+The load generator found no violation during the backup. It could not keep its own schedule on that machine, so the effect on p99.9 is
+not measured, and the default of 64 MiB/s per node is a guess: half the rate of catch-up.
+
+With 300 partitions and 7 MB, a backup under light load took 23 s and a restore 50 s. Each small file costs two fsyncs, which is the
+likely cause; it was not profiled.
+
+## Scrub
+
+RocksDB's `verifyChecksum` cannot be paced from Java, so the scrub iterates over each table with direct reads. That covers data and index
+blocks, but not RocksDB's own filter blocks.
+
+Damage that a lookup finds stops the node. The scrub must not do that: with another zone down it would turn a latent fault into an outage.
+Replacing only the store fails too, because a peer's checkpoint is at another index than the changes in memory continue from. The scrub
+instead deletes and creates the replica as a move does, and only while both peers are current. If the peer that then serves the copy has
+undetected damage as well, it resets too, and the partition waits for `node accept-data-loss` although the third copy is complete.
