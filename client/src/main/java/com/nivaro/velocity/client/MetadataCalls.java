@@ -3,9 +3,12 @@ package com.nivaro.velocity.client;
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.concurrent.CompletableFuture;
 
 /** Requests to the metadata group, which are routed like those to a partition. */
@@ -18,7 +21,22 @@ final class MetadataCalls {
     static CompletableFuture<MetadataState> submitCommand(Call call, MetadataCommand command, boolean isDryRun) {
         ByteWriter body = new ByteWriter().writeBoolean(isDryRun);
         command.write(body);
-        return call.submitWrite(FrameType.METADATA_COMMAND, METADATA_PARTITION, body, DECODER);
+        return call.submitWrite(FrameType.METADATA_COMMAND, METADATA_PARTITION, body, DECODER)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.NO_QUORUM
+                                ? describeMissingLeader(call, refusal)
+                                : failure));
+    }
+
+    private static VelocityException describeMissingLeader(Call call, VelocityException cause) {
+        return new VelocityException(
+                ErrorCode.NO_QUORUM,
+                "no leader of the metadata group on nodes %s confirmed the command, which is safe to repeat: %s"
+                        .formatted(
+                                call.cluster().getLayout().getReplicas(METADATA_PARTITION).stream()
+                                        .map(NodeAddress::id)
+                                        .toList(),
+                                cause.getMessage()));
     }
 
     static CompletableFuture<MetadataState> readMetadata(Call call) {

@@ -46,7 +46,7 @@ final class FakeCluster implements AutoCloseable {
                                     "refund", List.of(new Field("amount", FieldType.INT, true, false))),
                             new SchemaDescriptor.Decision("decline", List.of())))));
 
-    final ClusterLayout layout;
+    volatile ClusterLayout layout;
     final Map<Integer, PartitionOwner> owners = new ConcurrentHashMap<>();
 
     /** Receives every request but PING, on the connection's thread. By default they wait for {@link #takeRequest}. */

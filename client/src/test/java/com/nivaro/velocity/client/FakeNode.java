@@ -60,7 +60,8 @@ final class FakeNode {
     }
 
     NodeAddress getAddress() {
-        return new NodeAddress(nodeId, String.valueOf((char) ('a' + nodeId - 1)), "127.0.0.1", listener.getLocalPort());
+        return new NodeAddress(
+                nodeId, String.valueOf((char) ('a' + (nodeId - 1) % 3)), "127.0.0.1", listener.getLocalPort());
     }
 
     void start() {
@@ -71,6 +72,13 @@ final class FakeNode {
                 startThread(() -> serveSocket(socket));
             }
         });
+    }
+
+    void announceLayout() {
+        sockets.forEach(socket -> sendFrame(
+                socket,
+                FrameType.LAYOUT_CHANGED,
+                writer -> cluster.layout.write(writer.writeVarLong(cluster.layout.getVersion()))));
     }
 
     void announceOwner(PartitionOwner owner) {

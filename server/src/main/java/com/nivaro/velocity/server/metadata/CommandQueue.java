@@ -24,12 +24,52 @@ final class CommandQueue {
     record Submission(
             MetadataCommand command, boolean isDryRun, long deadlineNanos, CompletableFuture<MetadataState> result) {}
 
+    /** The computation of the state after a command, or without one after the moves that are due. */
+    private static final class Evaluation {
+        final MetadataState base;
+        final @Nullable Submission submission;
+        MetadataState next;
+
+        @Nullable
+        VelocityException refusal;
+
+        boolean isFinished;
+
+        Evaluation(MetadataState base, @Nullable Submission submission) {
+            this.base = base;
+            this.submission = submission;
+            next = base;
+        }
+
+        void computeNextState(Observations observations) {
+            if (submission == null) {
+                next = MoveScheduler.advanceMoves(base, observations);
+                return;
+            }
+            try {
+                next = MetadataCommands.evaluateCommand(base, submission.command, observations);
+                int stateBytes = encodeEntry(next).length;
+                if (stateBytes > MAX_STATE_BYTES) {
+                    refusal = new VelocityException(
+                            ErrorCode.TOO_LARGE,
+                            "the cluster's metadata would have %d bytes; the limit is %d"
+                                    .formatted(stateBytes, MAX_STATE_BYTES));
+                }
+            } catch (VelocityException exception) {
+                refusal = exception;
+            }
+        }
+    }
+
+    private final MetadataHost host;
     private final Observations observations;
     private final Queue<Submission> submissions = new ArrayDeque<>();
+    private @Nullable Evaluation evaluation;
     private @Nullable CompletableFuture<MetadataState> proposal;
     private long nextSchedulingNanos;
 
-    CommandQueue(Observations observations, long nowNanos) {
+    CommandQueue(MetadataHost host, Observations observations, long nowNanos) {
+        this.host = host;
         this.observations = observations;
         nextSchedulingNanos = nowNanos;
     }
@@ -47,25 +87,29 @@ final class CommandQueue {
         }
     }
 
-    /** Proposes the successor of {@code state} if one is due and the previous proposal has been applied. */
+    /** Starts to compute the successor of {@code state} if one is due, or proposes the one that has been computed. */
     void proposeNextState(RaftReplica raft, MetadataState state, long nowNanos) {
         if (!raft.isOwner()) {
             failSubmissions();
         }
-        while (proposal == null && raft.canPropose() && !submissions.isEmpty()) {
-            Submission submission = submissions.remove();
-            try {
-                evaluateSubmission(raft, state, submission, nowNanos);
-            } catch (VelocityException refusal) {
-                submission.result.completeExceptionally(refusal);
-            }
+        if (evaluation != null && evaluation.isFinished) {
+            Evaluation finished = evaluation;
+            evaluation = null;
+            finishEvaluation(raft, state, finished);
         }
-        if (proposal == null && raft.canPropose() && nowNanos >= nextSchedulingNanos) {
+        if (evaluation != null || proposal != null || !raft.canPropose()) {
+            return;
+        }
+        Submission submission = submissions.poll();
+        if (submission != null && nowNanos >= submission.deadlineNanos) {
+            submission.result.completeExceptionally(new VelocityException(
+                    ErrorCode.NO_QUORUM, "the command expired before the metadata group was ready"));
+        } else if (submission != null) {
+            startEvaluation(state, submission);
+        } else if (nowNanos >= nextSchedulingNanos) {
             nextSchedulingNanos = nowNanos + SCHEDULING_INTERVAL_NANOS;
-            MetadataState next = MoveScheduler.advanceMoves(state, observations);
-            if (!next.equals(state)) {
-                raft.propose(encodeEntry(next));
-                proposal = new CompletableFuture<>();
+            if (state.countRemainingMoves() > 0) {
+                startEvaluation(state, null);
             }
         }
     }
@@ -80,6 +124,9 @@ final class CommandQueue {
 
     /** Called when leadership ends, before any further entry is applied. */
     void failSubmissions() {
+        if (evaluation != null && evaluation.submission != null) {
+            evaluation.submission.result.completeExceptionally(createLeaderError());
+        }
         if (proposal != null) {
             proposal.completeExceptionally(
                     new VelocityException(ErrorCode.OUTCOME_UNKNOWN, "the metadata group changed its leader"));
@@ -90,24 +137,27 @@ final class CommandQueue {
         }
     }
 
-    private void evaluateSubmission(RaftReplica raft, MetadataState state, Submission submission, long nowNanos) {
-        if (nowNanos >= submission.deadlineNanos) {
-            throw new VelocityException(ErrorCode.NO_QUORUM, "the command expired before the metadata group was ready");
-        }
-        MetadataState next = MetadataCommands.evaluateCommand(state, submission.command, observations);
-        byte[] entry = encodeEntry(next);
-        if (entry.length > MAX_STATE_BYTES) {
-            throw new VelocityException(
-                    ErrorCode.TOO_LARGE,
-                    "the cluster's metadata would have %d bytes; the limit is %d"
-                            .formatted(entry.length, MAX_STATE_BYTES));
-        }
-        if (submission.isDryRun) {
-            submission.result.complete(next);
-        } else {
-            // Even an unchanged state is committed, which proves that this replica still leads.
-            raft.propose(entry);
-            proposal = submission.result;
+    /** Planning can take longer than the election timeout, so it must not hold up the heartbeats. */
+    private void startEvaluation(MetadataState state, @Nullable Submission submission) {
+        Evaluation started = new Evaluation(state, submission);
+        Observations copy = observations.createCopy();
+        evaluation = started;
+        host.runInBackground(() -> started.computeNextState(copy), () -> started.isFinished = true);
+    }
+
+    private void finishEvaluation(RaftReplica raft, MetadataState state, Evaluation finished) {
+        Submission submission = finished.submission;
+        CompletableFuture<MetadataState> result = submission == null ? new CompletableFuture<>() : submission.result;
+        if (result.isDone() || !raft.canPropose() || state.version() != finished.base.version()) {
+            result.completeExceptionally(createLeaderError());
+        } else if (finished.refusal != null) {
+            result.completeExceptionally(finished.refusal);
+        } else if (submission != null && submission.isDryRun) {
+            result.complete(finished.next);
+        } else if (submission != null || !finished.next.equals(finished.base)) {
+            // A command commits even an unchanged state, which proves that this replica still leads.
+            raft.propose(encodeEntry(finished.next));
+            proposal = result;
         }
     }
 

@@ -20,6 +20,9 @@ public interface MetadataHost {
     /** Replaces this node's copy durably. */
     void storeSnapshot(MetadataSnapshot snapshot, Runnable callback);
 
+    /** Runs {@code task}, which can take seconds, on another thread. The service starts one at a time. */
+    void runInBackground(Runnable task, Runnable callback);
+
     /** Puts a newer state into effect on this node. It is durable here. */
     void applyState(MetadataState state);
 

@@ -18,8 +18,8 @@ final class MetadataReplica implements RaftHost {
     private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     final RaftReplica raft;
-    final CommandQueue commands;
 
+    private final CommandQueue commands;
     private final MetadataMessenger messenger;
     private final Consumer<MetadataState> stateConsumer;
     private long nowNanos;

@@ -33,6 +33,7 @@ public final class MetadataService {
     private final MetadataHost host;
     private final MetadataMessenger messenger;
     private final Observations observations;
+    private final CommandQueue commands;
     private final SplittableRandom random;
     private MetadataState state;
     private MetadataSnapshot durableSnapshot;
@@ -49,6 +50,7 @@ public final class MetadataService {
         this.host = host;
         messenger = new MetadataMessenger(host);
         observations = new Observations(nowNanos);
+        commands = new CommandQueue(host, observations, nowNanos);
         random = new SplittableRandom(randomSeed);
         state = snapshot.state();
         durableSnapshot = snapshot;
@@ -83,7 +85,7 @@ public final class MetadataService {
             return CompletableFuture.failedFuture(CommandQueue.createLeaderError());
         }
         CompletableFuture<MetadataState> result = new CompletableFuture<>();
-        replica.commands.addSubmission(new CommandQueue.Submission(command, isDryRun, deadlineNanos, result));
+        commands.addSubmission(new CommandQueue.Submission(command, isDryRun, deadlineNanos, result));
         return result;
     }
 
@@ -108,7 +110,7 @@ public final class MetadataService {
         long deadlineNanos = nextReportNanos;
         if (replica != null) {
             replica.poll(nowNanos);
-            replica.commands.proposeNextState(replica.raft, state, nowNanos);
+            commands.proposeNextState(replica.raft, state, nowNanos);
             deadlineNanos = Math.min(deadlineNanos, replica.poll(nowNanos));
         }
         storeSnapshot();
@@ -196,7 +198,7 @@ public final class MetadataService {
             replica.onCheckpointDurable(snapshot.point().index());
             replica.raft.setMembership(Membership.fromLayout(layout, METADATA_PARTITION));
         } else if (replica != null) {
-            replica.commands.failSubmissions();
+            commands.failSubmissions();
             replica = null;
             isDeletingLog = true;
             host.deleteLog(() -> isDeletingLog = false);
@@ -215,7 +217,7 @@ public final class MetadataService {
                     durableSnapshot.point(),
                     host.openLog(),
                     messenger,
-                    new CommandQueue(observations, nowNanos),
+                    commands,
                     this::adoptState,
                     random.nextLong(),
                     nowNanos);

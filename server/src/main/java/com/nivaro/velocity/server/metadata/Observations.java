@@ -27,6 +27,15 @@ final class Observations {
         this.nowNanos = nowNanos;
     }
 
+    /** Returns a copy for another thread. */
+    Observations createCopy() {
+        Observations copy = new Observations(startNanos);
+        copy.nowNanos = nowNanos;
+        copy.samples.putAll(samples);
+        copy.completedTargetVersions.putAll(completedTargetVersions);
+        return copy;
+    }
+
     void advanceTime(long newNowNanos) {
         nowNanos = newNowNanos;
     }

@@ -59,6 +59,12 @@ final class PlacementPlanner {
                             layout.getNodeState(node.id()) == NodeState.DRAINING,
                             observations.getShardCount(node.id(), defaultShardCount)));
         }
+        int[] activeCountByZone = new int[ZONE_COUNT];
+        for (PlannedNode node : nodes.values()) {
+            if (!node.isDraining) {
+                node.rank = activeCountByZone[node.zoneIndex]++;
+            }
+        }
         for (int partition = 0; partition < weights.length; partition++) {
             List<PlannedNode> replicaSet = layout.getTargetReplicas(partition).stream()
                     .map(this::getNode)
@@ -129,6 +135,7 @@ final class PlacementPlanner {
         Comparator<Move> preference = Comparator.<Move>comparingInt(
                         move -> -move.source.countShardReplicas(move.partition))
                 .thenComparing(move -> !partitionCountByReplicaSet.containsKey(getReplicaSetAfter(move)))
+                .thenComparingInt(move -> -countEqualRanks(move))
                 .thenComparingInt(move -> -weights[move.partition])
                 .thenComparingInt(move -> partitionCountByReplicaSet.getOrDefault(replicas.get(move.partition), 0));
         return sources.stream()
@@ -191,6 +198,17 @@ final class PlacementPlanner {
                 .min(Comparator.<Move>comparingInt(move -> move.target.ownedWeight - move.source.ownedWeight)
                         .thenComparingInt(move -> move.target.countShardOwnerships(move.partition)
                                 - move.source.countShardOwnerships(move.partition)));
+    }
+
+    /** Returns how many more of the partition's other replicas have the target's rank than the source's. */
+    private int countEqualRanks(Move move) {
+        int count = 0;
+        for (PlannedNode node : replicas.get(move.partition)) {
+            if (node.zoneIndex != move.source.zoneIndex) {
+                count += node.rank == move.target.rank ? 1 : node.rank == move.source.rank ? -1 : 0;
+            }
+        }
+        return count;
     }
 
     private boolean isWorthMoving(int partition, int weightGap) {

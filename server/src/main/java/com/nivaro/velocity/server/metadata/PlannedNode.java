@@ -11,6 +11,9 @@ final class PlannedNode {
     final int id;
     final int zoneIndex;
     final boolean isDraining;
+    /** The position among the active nodes of its zone. Nodes of equal rank form a replica set, as in the initial map. */
+    int rank = -1;
+
     int replicaWeight;
     int ownedWeight;
 

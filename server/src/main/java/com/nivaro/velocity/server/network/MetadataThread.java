@@ -37,7 +37,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the node's {@link MetadataService} on its own event loop and links, so that planning never delays a shard. The
+ * Runs the node's {@link MetadataService} on its own event loop and links, so that it never delays a shard. The
  * {@link MetadataHost} methods are for that loop; the others are thread-safe.
  */
 public final class MetadataThread implements MetadataHost, AutoCloseable {
@@ -57,6 +57,8 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     private final ShardLog log;
     private final PeerLinks links;
     private final ExecutorService fileWriter = NodeThreads.createPool(NodeThreads.createFactory("metadata-file"), 1, 1);
+    private final ExecutorService planner =
+            NodeThreads.createPool(NodeThreads.createLowPriorityFactory("planner"), 1, 1);
     private final Map<Integer, Channel> incomingChannels = new HashMap<>();
     private @Nullable RecoveredLog recoveredLog;
     private @Nullable MetadataService service;
@@ -107,6 +109,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     public void close() {
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         fileWriter.close();
+        planner.close();
     }
 
     @Override
@@ -133,6 +136,14 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
                     LockSupport.parkNanos(STORE_RETRY_NANOS);
                 }
             }
+        });
+    }
+
+    @Override
+    public void runInBackground(Runnable task, Runnable callback) {
+        planner.execute(() -> {
+            task.run();
+            executeTask(callback);
         });
     }
 

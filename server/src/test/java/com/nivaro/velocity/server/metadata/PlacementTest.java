@@ -49,6 +49,12 @@ class PlacementTest {
     }
 
     @Test
+    void usesOneReplicaSetPerThreeNodesWhenManyAreAddedAtOnce() {
+        assertThat(rebalance(createNodes(4, 12), List.of())).isEqualTo(3 * 36);
+        assertBalanced(4);
+    }
+
+    @Test
     void alignsReplicaSetsWhenNodesAreAddedOneByOne() {
         for (NodeAddress node : createNodes(4, 6)) {
             assertThat(rebalance(List.of(node), List.of())).isEqualTo(24);

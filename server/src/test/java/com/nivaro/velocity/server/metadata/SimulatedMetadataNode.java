@@ -75,6 +75,12 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     }
 
     @Override
+    public void runInBackground(Runnable task, Runnable callback) {
+        task.run();
+        pendingWrites.add(callback);
+    }
+
+    @Override
     public void applyState(MetadataState state) {
         stateObserver.accept(state);
     }

@@ -3,9 +3,8 @@ package com.nivaro.velocity.testkit.cluster;
 import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.testkit.os.CpuSet;
-import com.nivaro.velocity.testkit.os.Directories;
+import com.nivaro.velocity.testkit.os.DetachedProcess;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -53,12 +52,14 @@ record LocalMembership(LocalCluster cluster, ClusterFiles files) {
     void deleteNodes(List<Integer> nodeIds) {
         files.runLocked(() -> {
             ClusterState state = files.readState();
-            for (LocalNode node : state.nodes()) {
-                if (nodeIds.contains(node.id())) {
-                    cluster.stopNode(node.id());
-                    cluster.deleteMarker(node.id());
-                    Directories.deleteTree(Path.of(node.dataDirectory()));
-                }
+            List<LocalNode> removedNodes = state.nodes().stream()
+                    .filter(node -> nodeIds.contains(node.id()))
+                    .toList();
+            DetachedProcess.stopProcesses(
+                    removedNodes.stream().map(LocalNode::getProcess).toList());
+            for (LocalNode node : removedNodes) {
+                cluster.deleteMarker(node.id());
+                cluster.wipeData(node.id());
             }
             files.writeState(state.withMembers(state.nodes().stream()
                     .filter(node -> !nodeIds.contains(node.id()))
