@@ -52,7 +52,7 @@ effect. So did `demo`, `cluster start` after a kill and after an emptied directo
 
 | # | Finding | State |
 |---|---|---|
-| 1 | A decision that is refused with `outcome_unknown=false` can still bind its idempotency key. Another payload is then a 422 although the lookup is a 404: 354 keys, provoked by short timeouts and deliberate reuse. The manual said that a refusal has no effect. Nothing is executed. | The behaviour is unchanged, and now in `docs/guarantees.md`. The checker still reports it. |
+| 1 | A decision that is refused with `outcome_unknown=false` can still bind its idempotency key. Another payload is then a 422 although the lookup is a 404: 354 keys, provoked by short timeouts and deliberate reuse. The manual said that a refusal has no effect. Nothing is executed. | A binding now [fixes only the primary key](decisions.md#a-refused-decision-used-up-its-key), so a corrected request runs. Reuse for another card is still a 422, as `docs/guarantees.md` says. This check was not repeated. |
 | 2 | `/metrics`, `/openapi.json`, `/`, and an append's `exclude_current` and `decision` are in the planned interface, but are answered with 404 or 400. | Not built; the manual does not offer them. |
 | 3 | While one link is cut and the third zone reaches both ends, most merchant reads are refused on all nodes, also with a token and a staleness bound, as are about a third of the HTTP appends through the two ends. The generator saw about 1,000 errors/s for the whole cut of 8 s. | Merchant reads are fixed in `4308bb1`, where a follower [relays deltas](secondary-keys.md); the simulator and the fault suite confirm it, but this check was not repeated. Requests are still not relayed, as `docs/guarantees.md` says. |
 

@@ -27,7 +27,7 @@ class HardLimitApiTest {
     private static final String SCHEMA = """
             streams:
               payments:
-                fields: {card: string, merchant: string, amount: int}
+                fields: {card: {type: string, sensitive: true}, merchant: string, amount: int}
                 mutable_fields: {declined: {type: bool, default: false}}
                 primary_key: card
                 state: {limit: {type: int, default: 100}}
