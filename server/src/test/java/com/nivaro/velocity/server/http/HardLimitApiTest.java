@@ -19,6 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** Key state, guarded appends and retention over HTTP. */
+@Tag("extended")
 class HardLimitApiTest {
     private static final String TIMEOUT = "?timeout_ms=30000";
     private static final String PAYMENTS = "/v1/streams/payments";
@@ -150,7 +151,6 @@ class HardLimitApiTest {
 
     /** Takes over 5 seconds, because an idle partition advances its log time at that interval. */
     @Test
-    @Tag("extended")
     void deletesAnExpiredEventFromAnIdlePartitionAndKeepsItsDecision() throws IOException {
         String agent = "an agent that no other record contains";
         String logins = "/v1/streams/logins";
