@@ -11,7 +11,6 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /** Routes, retries, hedges and completes requests. Confined to the I/O thread. */
@@ -26,16 +25,16 @@ final class Dispatcher {
 
     private final EventLoop eventLoop;
     private final ConnectionPool pool;
-    private final AtomicInteger inFlightCount;
+    private final InFlightLimit inFlight;
     private final RequestTable table = new RequestTable(System.nanoTime());
     private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
     private final AttemptBudget overloadRetryBudget = new AttemptBudget(10_000);
     private @Nullable ScheduledFuture<?> timer;
     private long timerNanos = Long.MAX_VALUE;
 
-    Dispatcher(EventLoop eventLoop, ClientOptions options, AtomicInteger inFlightCount) {
+    Dispatcher(EventLoop eventLoop, ClientOptions options, InFlightLimit inFlight) {
         this.eventLoop = eventLoop;
-        this.inFlightCount = inFlightCount;
+        this.inFlight = inFlight;
         pool = new ConnectionPool(this, eventLoop, options);
     }
 
@@ -253,13 +252,13 @@ final class Dispatcher {
             pool.getRoute(request.partition).recordReadAnswer(request.readClass, request.firstCandidateIndex, index);
         }
         table.remove(request);
-        inFlightCount.decrementAndGet();
+        inFlight.release();
         request.complete(result);
     }
 
     private void failRequest(Request<?> request, VelocityException cause) {
         table.remove(request);
-        inFlightCount.decrementAndGet();
+        inFlight.release();
         request.completeExceptionally(request.getFinalError(cause));
     }
 

@@ -7,7 +7,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -21,9 +20,9 @@ final class Submitter {
     private final PacedEventLoop eventLoop;
     private final Dispatcher dispatcher;
     private final int maxInFlight;
-    private final AtomicInteger inFlightCount = new AtomicInteger();
+    private final InFlightLimit inFlight = new InFlightLimit();
 
-    /** Bounded by {@code inFlightCount}. */
+    /** Bounded by {@code inFlight}. */
     private final Queue<Request<?>> queue = new MpscUnboundedAtomicArrayQueue<>(1024);
 
     private final AtomicBoolean wakeUpRequested = new AtomicBoolean();
@@ -34,7 +33,7 @@ final class Submitter {
     Submitter(ClientOptions options) {
         maxInFlight = options.maxInFlight();
         eventLoop = new PacedEventLoop(options.threadFactory(), MAX_WRITES_PER_SECOND, this::sendRequests);
-        dispatcher = new Dispatcher(eventLoop, options, inFlightCount);
+        dispatcher = new Dispatcher(eventLoop, options, inFlight);
         eventLoop.execute(dispatcher.getPool()::start);
     }
 
@@ -54,8 +53,7 @@ final class Submitter {
     <T> CompletableFuture<T> submit(Request<T> request) {
         // An operator must be able to inspect a cluster through a saturated client.
         int limit = request.kind == Request.Kind.OPERATOR ? 2 * VelocityClientBuilder.MAX_IN_FLIGHT_LIMIT : maxInFlight;
-        if (inFlightCount.incrementAndGet() > limit) {
-            inFlightCount.decrementAndGet();
+        if (!inFlight.tryAcquire(limit)) {
             request.completeExceptionally(
                     new VelocityException(ErrorCode.OVERLOADED, "the client has reached maxInFlight=" + limit));
             return request;
@@ -113,7 +111,7 @@ final class Submitter {
     private synchronized void failQueuedRequests() {
         Request<?> request;
         while ((request = queue.poll()) != null) {
-            inFlightCount.decrementAndGet();
+            inFlight.release();
             request.completeExceptionally(Dispatcher.createClosedError());
         }
     }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.load;
 
+import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import org.HdrHistogram.Histogram;
@@ -10,34 +11,38 @@ final class SeriesRecorder {
     private static final long MAX_MICROS = TimeUnit.HOURS.toMicros(1);
     private static final int SIGNIFICANT_DIGITS = 3;
     private static final int MEASURED = 0;
+    private static final int PHASE_COUNT = 2;
+
+    /** A zone usually has two client threads, which would contend for one recorder's counters. */
+    private static final int STRIPE_COUNT = 2;
 
     private final long measurementStartNanos;
     private final long limitNanos;
-    private final Recorder[] recorderByPhase = {createRecorder(), createRecorder()};
-    private final Histogram[] intervalByPhase = {
-        recorderByPhase[0].getIntervalHistogram(), recorderByPhase[1].getIntervalHistogram()
-    };
-    private final AtomicLongArray lateCountByPhase = new AtomicLongArray(2);
+
+    /** Indexed by {@code stripe * PHASE_COUNT + phase}, as is {@link #intervals}. */
+    private final Recorder[] recorders = new Recorder[STRIPE_COUNT * PHASE_COUNT];
+
+    private final Histogram[] intervals = new Histogram[recorders.length];
+    private final AtomicLongArray lateCountByPhase = new AtomicLongArray(PHASE_COUNT);
     private final Histogram measured = createHistogram();
 
     SeriesRecorder(long measurementStartNanos, long limitNanos) {
         this.measurementStartNanos = measurementStartNanos;
         this.limitNanos = limitNanos;
+        Arrays.setAll(recorders, _ -> new Recorder(MAX_MICROS, SIGNIFICANT_DIGITS));
+        Arrays.setAll(intervals, index -> recorders[index].getIntervalHistogram());
     }
 
     static Histogram createHistogram() {
         return new Histogram(MAX_MICROS, SIGNIFICANT_DIGITS);
     }
 
-    private static Recorder createRecorder() {
-        return new Recorder(MAX_MICROS, SIGNIFICANT_DIGITS);
-    }
-
     /** Records a value of the request that was due at {@code intendedNanos}, and returns whether it is late. */
     boolean recordValue(long intendedNanos, long valueNanos) {
         // A branch would first be taken when the measurement starts, and deoptimize the data path at that moment.
         int phase = (int) ((intendedNanos - measurementStartNanos) >>> (Long.SIZE - 1));
-        recorderByPhase[phase].recordValue(Math.clamp(valueNanos / 1000, 0, MAX_MICROS));
+        int stripe = (int) (Thread.currentThread().threadId() % STRIPE_COUNT);
+        recorders[stripe * PHASE_COUNT + phase].recordValue(Math.clamp(valueNanos / 1000, 0, MAX_MICROS));
         if (valueNanos <= limitNanos) {
             return false;
         }
@@ -47,11 +52,13 @@ final class SeriesRecorder {
 
     /** Adds the values since the previous call to {@code interval}, and the measured ones to the total. */
     void collectInterval(Histogram interval) {
-        for (int phase = 0; phase < recorderByPhase.length; phase++) {
-            intervalByPhase[phase] = recorderByPhase[phase].getIntervalHistogram(intervalByPhase[phase]);
-            interval.add(intervalByPhase[phase]);
+        for (int index = 0; index < recorders.length; index++) {
+            intervals[index] = recorders[index].getIntervalHistogram(intervals[index]);
+            interval.add(intervals[index]);
+            if (index % PHASE_COUNT == MEASURED) {
+                measured.add(intervals[index]);
+            }
         }
-        measured.add(intervalByPhase[MEASURED]);
     }
 
     Histogram getMeasured() {
