@@ -20,7 +20,7 @@ replicas for a while. Nodes get the cluster map at different times, a deleted re
 
 ## What the first design missed
 
-All of these came from reasoning before the first run. No seed has failed on the finished code.
+All of these came from reasoning, not from failing seeds.
 
 | Case | Rule |
 |---|---|
@@ -34,7 +34,9 @@ All of these came from reasoning before the first run. No seed has failed on the
 
 One came from reading the transfer code afterwards. The replica in the learner's zone can have a checkpoint older than the owner's first
 entry, and a second copy is not incremental, as I had assumed. Every replica now takes a checkpoint when the target changes, and the owner
-names the lowest index that its log continues.
+names the lowest index that its log continues. That fix had a defect of its own, which only a real cluster showed: an owner that got the
+map last released its log up to its own new checkpoint, so 1 of 6 partitions was refused by both followers for 4 s and then copied from the
+owner. The owner now releases nothing more from the moment that it has a learner.
 
 ## Considered, not built
 
@@ -44,6 +46,16 @@ names the lowest index that its log continues.
 | Learners in the log | Two more entries per move, and a removal step that must wait for the map anyway |
 | Letting a removed voter campaign until its removal is committed | Verification would have to hear from it, and it may be dead |
 | Leaving a joint configuration toward its old half on a cancel | It saves one short move, and doubles the cases |
+
+## Evidence
+
+40,000 simulator seeds with moves passed: 176,615 completed moves, 168,181 targets set on a moving partition, 16,744 destroyed nodes and
+40,444 wiped or restored disks. Another 30,000 passed after the last change to log retention.
+
+Node 1 of three local nodes with 6 partitions was replaced under 15,000 events/s, on a machine whose load average was 28 to 68 on 32
+cores, so the gaps are noisy. No run had an error, an unknown outcome or a violation. The longest gap without an acknowledgement was 214 ms
+in the first run, in which one partition went through three epochs for a reason that was not found, 88 ms in the second, and 181 ms in the
+third. The third had the retention fix, and copied all 6 checkpoints from the same zone at the first attempt.
 
 ## Injected defects
 
@@ -67,4 +79,5 @@ injected together, those six tests failed.
 ## Limits
 
 - A copy converges only if it ends before the owner's log reaches its size limit, 8 GiB by default. Otherwise it starts again in full.
+  A long copy at 250,000 events/s was not measured.
 - While a dead node is still a voter, a reboot of another voter waits for the operator, as it does without a move.

@@ -52,7 +52,10 @@ final class FollowerProgress {
         firstValidSession = session;
         loader = new EntryLoader(context);
         nextIndex = log.getLastIndex() + 1;
-        neededIndex = context.checkpoints.getPeerNeededIndex();
+        updateMask();
+        // A learner copies another replica's checkpoint, which can be older than the owner's next one.
+        neededIndex =
+                mask == 0 ? context.checkpoints.getDeletableIndex() + 1 : context.checkpoints.getPeerNeededIndex();
         verifiedContactNanos = context.activeNanos;
         lastSendNanos = context.nowNanos;
     }

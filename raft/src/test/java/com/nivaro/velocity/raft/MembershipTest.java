@@ -75,6 +75,24 @@ class MembershipTest {
         assertThat(log.configurations.getLatest().getVoterIds()).containsExactly(1, 2);
     }
 
+    @Test
+    void retainsTheEntriesBeforeItsNextCheckpointForANewLearner() {
+        TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
+        group.membership = Membership.createInitial(PAIR, 1);
+        group.nodes.forEach(TestNode::startWithEmptyDisk);
+        group.isolateNode(3);
+        group.commitValue(1);
+        RaftReplica owner = group.getReplica(1);
+        long firstCheckpointIndex = owner.getAppliedIndex();
+        owner.onCheckpointDurable(firstCheckpointIndex);
+        group.commitValue(2);
+
+        owner.setMembership(new Membership(PAIR, 0, ALL, 5, ALL_IDS, 1));
+        group.runForMillis(5);
+        owner.onCheckpointDurable(owner.getAppliedIndex());
+        assertThat(group.getNode(1).peerNeededIndex).isEqualTo(firstCheckpointIndex + 1);
+    }
+
     /** Returns voters 1 and 2, and the verified learner 3. */
     private static TestGroup startGroupWithLearner() {
         TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
