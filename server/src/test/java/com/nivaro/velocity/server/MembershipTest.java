@@ -26,6 +26,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Nodes that join and leave a running cluster. */
+@Tag("extended")
 class MembershipTest {
     private static final String STREAM = "transactions";
     private static final int CARD_COUNT = 24;
@@ -78,7 +79,6 @@ class MembershipTest {
     }
 
     @Test
-    @Tag("extended")
     void joiningNodeWaitsUntilItIsAddedAndRecoversALostMap() throws Exception {
         NodeAddress node = cluster.configureJoiningNode(4);
         CompletableFuture<Void> start = CompletableFuture.runAsync(() -> {
@@ -110,7 +110,6 @@ class MembershipTest {
     }
 
     @Test
-    @Tag("extended")
     void partitionsServeAndRestartWhileTheMetadataGroupIsDown() throws IOException {
         List<NodeAddress> newNodes = new ArrayList<>();
         for (int nodeId = 4; nodeId <= 6; nodeId++) {
