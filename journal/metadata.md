@@ -67,8 +67,8 @@ the configured nodes first. It founds a cluster only if none answers, `join` is 
 | 3 nodes, after the first seconds | 36 | 43 |
 | 3 → 6 | 299 | 307 |
 | 6 → 12 | 579 | 566 |
-| 12 nodes, no move | 118 | 349 |
-| 12 → 3 | 531 | 345 |
+| 12 nodes, no move | 118 | 305 |
+| 12 → 3 | 531 | 349 |
 | Load average | 33 to 63 | 26 to 44 |
 
 Neither run had an error or a violation. Twelve nodes had a median of 18 to 34 ms without any move, so the machine was the limit there.
