@@ -88,6 +88,9 @@ final class OverloadTest {
         for (int index = 0; index < 16; index++) {
             Socket otherSocket = sendReads(FrameType.READ_AGGREGATES, query, MAX_PENDING_REQUESTS / 128 + 1);
             assertThat(readResponse(otherSocket).readByte()).isEqualTo(ErrorCode.OVERLOADED.getWireCode());
+            assertThat(readResponse(otherSocket).readByte())
+                    .as("the ping, after exactly one refusal")
+                    .isEqualTo(Responses.STATUS_OK);
         }
         HttpURLConnection refused = readOverHttp(card);
         assertThat(refused.getResponseCode()).isEqualTo(429);

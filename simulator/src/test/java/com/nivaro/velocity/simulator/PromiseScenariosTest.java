@@ -150,6 +150,7 @@ class PromiseScenariosTest {
                         .endsWith(count, 5 * count);
             }
             assertThat(scenario.sendOnce(read, 3)).isInstanceOf(Refusal.class);
+            assertThat(List.of(scenario.getOwnerId(0), scenario.getOwnerId(1))).containsExactly(1, 2);
 
             scenario.cluster.getNodes().subList(1, 3).forEach(node -> node.setFullDisk(false));
             assertThat(scenario.read(read, 3).values()).endsWith(20L, 100L);

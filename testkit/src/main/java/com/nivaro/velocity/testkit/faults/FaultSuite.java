@@ -135,7 +135,9 @@ public final class FaultSuite {
             probe.waitUntilOwnershipIsRestored(Duration.ofNanos(System.nanoTime() - endNanos));
             double evenOwnershipSeconds = getSecondsSince(endNanos);
             supervisor.superviseFor(SETTLING_TIME);
+            long settledNanos = System.nanoTime();
             probe.waitUntilRecovered();
+            probe.waitUntilOwnershipIsRestored(Duration.ofNanos(System.nanoTime() - settledNanos));
             return new Fault(
                     startSecond,
                     kind.getName(),
