@@ -52,7 +52,12 @@ public final class FuzzTargets {
         for (int index = 0; index < seeds.size(); index++) {
             Files.write(corpusDirectory.resolve("seed-" + index), seeds.get(index));
         }
-        fuzzedTarget.runInput(seeds.getFirst());
+        // Jazzer instruments a class on the thread that loads it, which would count against an input's allocation
+        // limit.
+        // The seeds run again from the corpus, under that limit.
+        for (byte[] seed : seeds) {
+            fuzzedTarget.runInput(seed);
+        }
     }
 
     public static void fuzzerTestOneInput(byte[] input) throws IOException {
