@@ -262,5 +262,53 @@
         <directory>${project.basedir}/target/quick</directory>
       </build>
     </profile>
+    <!-- bin/build-release sets velocity.release to its output directory. -->
+    <profile>
+      <id>release</id>
+      <activation>
+        <property>
+          <name>velocity.release</name>
+        </property>
+      </activation>
+      <modules>
+        <module>distribution</module>
+      </modules>
+      <build>
+        <directory>${project.basedir}/target/release-build</directory>
+      </build>
+    </profile>
+    <profile>
+      <id>documentation-jars</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-source-plugin</artifactId>
+            <version>3.4.0</version>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar-no-fork</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+          <plugin>
+            <artifactId>maven-javadoc-plugin</artifactId>
+            <version>3.12.0</version>
+            <configuration>
+              <detectOfflineLinks>false</detectOfflineLinks>
+              <doclint>all,-missing</doclint>
+            </configuration>
+            <executions>
+              <execution>
+                <goals>
+                  <goal>jar</goal>
+                </goals>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
   </profiles>
 </project>

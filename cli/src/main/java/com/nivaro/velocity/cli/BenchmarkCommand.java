@@ -81,7 +81,7 @@ final class BenchmarkCommand implements Callable<Integer> {
                 : rates.stream().map(workloadOptions::loadWorkload).toList();
         CpuSet allCpus = CpuSet.getAllowedCpus();
         Path parentDirectory = Objects.requireNonNullElse(
-                dataDirectory, Installation.findInstallation().homeDirectory().resolve("clusters"));
+                dataDirectory, Installation.findInstallation().getDefaultDataDirectory());
         List<Result> results = new ArrayList<>();
         String setup;
         try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory);

@@ -58,7 +58,7 @@ final class FaultTestCommand implements Callable<Integer> {
         List<FaultKind> kinds = faultNames.stream().map(FaultKind::parseName).toList();
         PrintStream progress = isJson ? System.err : System.out;
         Path parentDirectory = Objects.requireNonNullElse(
-                dataDirectory, Installation.findInstallation().homeDirectory().resolve("clusters"));
+                dataDirectory, Installation.findInstallation().getDefaultDataDirectory());
         try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory)) {
             LocalCluster cluster = temporaryCluster.startCluster(
                     shape.getSettings().withZoneRoundTrip(usesLoopback ? null : ClusterCommand.DEFAULT_ZONE_ROUND_TRIP),

@@ -1,13 +1,14 @@
 package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.testkit.os.Programs;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The checkout that this process runs from. Nodes are started on this process's class path.
+ * The checkout or unpacked archive that this process runs from. Nodes are started on this process's class path.
  *
  * @param nodeMainClass runs a node when it is given the arguments {@code server --config FILE}
  */
@@ -23,6 +24,12 @@ public record Installation(Path homeDirectory, String nodeMainClass) {
 
     public Path getDefaultSchema() {
         return homeDirectory.resolve("examples/payments.yaml");
+    }
+
+    /** Returns {@code clusters/} in the checkout or, since an archive is never written to, in the working directory. */
+    public Path getDefaultDataDirectory() {
+        boolean isCheckout = Files.exists(homeDirectory.resolve("pom.xml"));
+        return (isCheckout ? homeDirectory : Path.of("").toAbsolutePath()).resolve("clusters");
     }
 
     List<String> createNodeCommand(Path configFile, boolean hasOwnCpus) {
