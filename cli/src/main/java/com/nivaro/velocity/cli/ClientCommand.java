@@ -52,6 +52,10 @@ abstract class ClientCommand implements Callable<Integer> {
         }
     }
 
+    final boolean isJson() {
+        return cluster.isJson();
+    }
+
     final @Nullable LocalCluster findLocalCluster() {
         return cluster.findLocalCluster();
     }

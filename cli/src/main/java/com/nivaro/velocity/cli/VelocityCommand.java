@@ -33,6 +33,7 @@ import picocli.CommandLine.ScopeType;
             GetCommand.class,
             DecideCommand.class,
             StatusCommand.class,
+            SchemaCommand.class,
             CheckpointCommand.class,
             BackupCommand.class,
             RestoreCommand.class,

@@ -4,10 +4,10 @@ import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The aggregates of one key, by name. Immutable. */
@@ -15,29 +15,61 @@ public final class Aggregates {
     private final List<String> names;
     private final @Nullable Object[] values;
     private final List<String> cappedNames;
+    private final List<String> incompleteNames;
 
-    private Aggregates(List<String> names, @Nullable Object[] values, List<String> cappedNames) {
+    private Aggregates(
+            List<String> names, @Nullable Object[] values, List<String> cappedNames, List<String> incompleteNames) {
+        this.incompleteNames = incompleteNames;
         this.cappedNames = cappedNames;
         this.names = names;
         this.values = values;
     }
 
-    static Aggregates read(ByteReader reader, List<String> names) {
+    /** {@code namesById} may be of a later version of the schema than the answer. */
+    static Aggregates read(ByteReader reader, List<String> namesById) {
         int count = reader.readCount();
-        if (count != names.size()) {
-            throw new MalformedDataException("answer has %d aggregates, expected %d".formatted(count, names.size()));
+        if (count > namesById.size()) {
+            throw new MalformedDataException(
+                    "answer has %d aggregates, expected %d".formatted(count, namesById.size()));
         }
         @Nullable Object[] values = new Object[count];
-        List<String> cappedNames = List.of();
+        boolean hasMarkedValue = false;
         for (int index = 0; index < count; index++) {
             values[index] = AggregateValues.read(reader);
-            if (values[index] instanceof AggregateValues.LowerBound bound) {
-                values[index] = bound.value();
-                cappedNames = Stream.concat(cappedNames.stream(), Stream.of(names.get(index)))
-                        .toList();
+            hasMarkedValue |= values[index] instanceof Record;
+        }
+        return hasMarkedValue || count < namesById.size()
+                ? resolveMarks(namesById, values)
+                : new Aggregates(namesById, values, List.of(), List.of());
+    }
+
+    private static Aggregates resolveMarks(List<String> namesById, @Nullable Object[] valuesById) {
+        List<String> names = new ArrayList<>();
+        List<@Nullable Object> values = new ArrayList<>();
+        List<String> cappedNames = new ArrayList<>();
+        List<String> incompleteNames = new ArrayList<>();
+        for (int id = 0; id < valuesById.length; id++) {
+            Object value = valuesById[id];
+            if (value instanceof AggregateValues.Incomplete incomplete) {
+                incompleteNames.add(namesById.get(id));
+                value = incomplete.value();
+            }
+            if (value instanceof AggregateValues.LowerBound bound) {
+                cappedNames.add(namesById.get(id));
+                value = bound.value();
+            }
+            if (!(value instanceof AggregateValues.Dropped)) {
+                names.add(namesById.get(id));
+                values.add(value);
             }
         }
-        return new Aggregates(names, values, cappedNames);
+        return new Aggregates(
+                List.copyOf(names), values.toArray(), List.copyOf(cappedNames), List.copyOf(incompleteNames));
+    }
+
+    /** Returns the aggregates that were added to a live schema, and may still lack events from before that. */
+    public List<String> getIncompleteNames() {
+        return incompleteNames;
     }
 
     /** Returns the {@code count_distinct} aggregates that exceed their cap. Their value, cap + 1, is a lower bound. */
@@ -45,7 +77,7 @@ public final class Aggregates {
         return cappedNames;
     }
 
-    /** Returns the names in the order of the schema. */
+    /** Returns the names in the order in which the schema first declared them. */
     public List<String> getNames() {
         return names;
     }
@@ -104,7 +136,8 @@ public final class Aggregates {
     public boolean equals(@Nullable Object other) {
         return other instanceof Aggregates aggregates
                 && toMap().equals(aggregates.toMap())
-                && cappedNames.equals(aggregates.cappedNames);
+                && cappedNames.equals(aggregates.cappedNames)
+                && incompleteNames.equals(aggregates.incompleteNames);
     }
 
     @Override
@@ -114,7 +147,9 @@ public final class Aggregates {
 
     @Override
     public String toString() {
-        return cappedNames.isEmpty() ? toMap().toString() : toMap() + " capped=" + cappedNames;
+        return toMap()
+                + (cappedNames.isEmpty() ? "" : " capped=" + cappedNames)
+                + (incompleteNames.isEmpty() ? "" : " incomplete=" + incompleteNames);
     }
 
     private <T> @Nullable T getValue(String name, Class<T> valueClass) {

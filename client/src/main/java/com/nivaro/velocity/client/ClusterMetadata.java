@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 /** What callers need to encode requests: the layout, the schema and the offsets of their own writes. Thread-safe. */
 final class ClusterMetadata {
     private volatile ClusterLayout layout;
-    private final SchemaDescriptor schema;
-    private final Map<String, StreamCodec> streams = new LinkedHashMap<>();
+    private volatile SchemaDescriptor schema;
+    private volatile Map<String, StreamCodec> streams = Map.of();
 
     private final Map<String, ValueHasher> hashersByStream = new ConcurrentHashMap<>();
 
@@ -31,9 +31,24 @@ final class ClusterMetadata {
         this.layout = layout;
         this.schema = schema;
         writtenOffsets = readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null;
-        for (SchemaDescriptor.Stream stream : schema.streams()) {
-            streams.put(stream.name(), new StreamCodec(streams.size(), stream, getHasher(stream.name())));
+        updateStreams(schema);
+    }
+
+    /** Adopts {@code newSchema} if it is newer. Called on the I/O thread. */
+    void updateSchema(SchemaDescriptor newSchema) {
+        if (newSchema.version() > schema.version()) {
+            updateStreams(newSchema);
+            schema = newSchema;
         }
+    }
+
+    private void updateStreams(SchemaDescriptor newSchema) {
+        Map<String, StreamCodec> codecs = new LinkedHashMap<>(streams);
+        for (SchemaDescriptor.Stream stream : newSchema.streams()) {
+            codecs.computeIfAbsent(stream.name(), name -> new StreamCodec(codecs.size(), stream, getHasher(name)))
+                    .setDescriptor(stream);
+        }
+        streams = codecs;
     }
 
     ClusterLayout getLayout() {
@@ -101,7 +116,8 @@ final class ClusterMetadata {
                             .formatted(welcome.nodeId(), other.getClusterId(), expectedNodeId, getClusterId()));
         }
         if (other.getPartitionCount() != layout.getPartitionCount()
-                || !welcome.schema().equals(schema)) {
+                || (welcome.schema().version() == schema.version()
+                        && !welcome.schema().equals(schema))) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
                     "the schema or layout of node %d differs from the one that this client started with"

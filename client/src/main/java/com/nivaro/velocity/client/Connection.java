@@ -58,6 +58,7 @@ final class Connection {
     private boolean ready;
     private boolean closed;
     private boolean probing;
+    private long schemaVersion;
     private int failureCount;
     private int unansweredCount;
     private int silentCheckCount;
@@ -78,6 +79,10 @@ final class Connection {
 
     InetSocketAddress getAddress() {
         return address;
+    }
+
+    long getSchemaVersion() {
+        return schemaVersion;
     }
 
     boolean isReady() {
@@ -235,8 +240,11 @@ final class Connection {
             pool.updateOwner(PartitionOwner.read(frame));
         } else if (ready && type == FrameType.LAYOUT_CHANGED) {
             pool.receiveLayout(frame);
+        } else if (ready && type == FrameType.SCHEMA_CHANGED) {
+            schemaVersion = pool.receiveSchema(frame);
         } else if (!ready && type == FrameType.WELCOME) {
             Welcome welcome = Welcome.read(frame);
+            schemaVersion = welcome.schema().version();
             if (pool.acceptWelcome(this, welcome) && !closed) {
                 ready = true;
                 failureCount = 0;

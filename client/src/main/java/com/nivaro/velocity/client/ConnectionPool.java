@@ -3,10 +3,12 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.Welcome;
 import io.netty.channel.EventLoop;
@@ -124,6 +126,24 @@ final class ConnectionPool {
         }
     }
 
+    /** Adopts the schema if it is newer, and returns its version. */
+    long receiveSchema(ByteReader frame) {
+        ClusterMetadata cluster = Objects.requireNonNull(metadata);
+        long version = frame.readVarLong();
+        if (version > cluster.getSchema().version()) {
+            SchemaDescriptor schema = SchemaDescriptor.read(frame);
+            cluster.addHashKeys(frame.readList(HashKey::read));
+            cluster.updateSchema(schema);
+        }
+        return version;
+    }
+
+    /** Returns whether the shard of {@code connection} has yet to learn the schema with which requests are encoded. */
+    boolean hasOlderSchema(Connection connection) {
+        return connection.getSchemaVersion()
+                < Objects.requireNonNull(metadata).getSchema().version();
+    }
+
     void requestFlush(Connection connection) {
         unflushedConnections.add(connection);
     }
@@ -167,6 +187,7 @@ final class ConnectionPool {
         }
         cluster.requireCompatible(welcome, node.id());
         cluster.addHashKeys(welcome.hashKeys());
+        cluster.updateSchema(welcome.schema());
         if (welcome.shardCount() != getConnections(node.id()).size()) {
             reconnectNode(cluster.getLayout(), node.id(), connection.getAddress(), welcome.shardCount());
             return false;

@@ -71,6 +71,10 @@ final class Dispatcher {
             return;
         }
         VelocityException refusal = new VelocityException(ErrorCode.fromWireCode(status), response.readString());
+        if (refusal.getCode().dependsOnSchema() && pool.hasOlderSchema(connection)) {
+            refusal = new VelocityException(
+                    ErrorCode.POSITION_NOT_REACHED, "the node has an older schema: " + refusal.getMessage());
+        }
         PartitionOwner hint = new PartitionOwner(request.partition, response.readVarInt(), response.readVarLong());
         request.pendingMask &= ~(1 << index);
         handleRefusal(request, refusal, System.nanoTime());

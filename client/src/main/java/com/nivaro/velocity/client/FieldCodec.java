@@ -48,7 +48,7 @@ final class FieldCodec {
             idsByName.put(fields.get(id).name(), id);
         }
         for (SchemaDescriptor.Key key : keys) {
-            key.fieldIds().forEach(fieldId -> isKey[fieldId] = true);
+            key.fieldIds().forEach(fieldId -> isKey[fieldId] |= key.limitsValues());
         }
     }
 

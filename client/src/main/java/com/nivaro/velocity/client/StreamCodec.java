@@ -10,28 +10,45 @@ import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves the names of one stream to their ids on the wire. Immutable. */
+/**
+ * Resolves the names of one stream to their ids on the wire. Ids never change, so a request in flight can be decoded
+ * with a later version of the schema than it was encoded with. Thread-safe.
+ */
 final class StreamCodec {
+    private record Version(
+            SchemaDescriptor.Stream descriptor,
+            FieldCodec fields,
+            FieldCodec stateFields,
+            List<String> keyNames,
+            List<String> decisionNames,
+            List<FieldCodec> parametersByDecision) {
+        Version(SchemaDescriptor.Stream descriptor, ValueHasher hasher) {
+            this(
+                    descriptor,
+                    new FieldCodec("field", descriptor.fields(), descriptor.keys(), hasher),
+                    new FieldCodec("state field", descriptor.stateFields(), List.of(), hasher),
+                    descriptor.keys().stream().map(SchemaDescriptor.Key::name).toList(),
+                    descriptor.decisions().stream()
+                            .map(SchemaDescriptor.Decision::name)
+                            .toList(),
+                    descriptor.decisions().stream()
+                            .map(decision -> new FieldCodec("parameter", decision.parameters(), List.of(), hasher))
+                            .toList());
+        }
+    }
+
     private final int id;
-    private final SchemaDescriptor.Stream descriptor;
-    private final FieldCodec fields;
-    private final FieldCodec stateFields;
-    private final List<String> keyNames;
-    private final List<String> decisionNames;
-    private final List<FieldCodec> parametersByDecision;
+    private final ValueHasher hasher;
+    private volatile Version current;
 
     StreamCodec(int id, SchemaDescriptor.Stream descriptor, ValueHasher hasher) {
         this.id = id;
-        this.descriptor = descriptor;
-        fields = new FieldCodec("field", descriptor.fields(), descriptor.keys(), hasher);
-        stateFields = new FieldCodec("state field", descriptor.stateFields(), List.of(), hasher);
-        keyNames = descriptor.keys().stream().map(SchemaDescriptor.Key::name).toList();
-        decisionNames = descriptor.decisions().stream()
-                .map(SchemaDescriptor.Decision::name)
-                .toList();
-        parametersByDecision = descriptor.decisions().stream()
-                .map(decision -> new FieldCodec("parameter", decision.parameters(), List.of(), hasher))
-                .toList();
+        this.hasher = hasher;
+        current = new Version(descriptor, hasher);
+    }
+
+    void setDescriptor(SchemaDescriptor.Stream descriptor) {
+        current = new Version(descriptor, hasher);
     }
 
     int getId() {
@@ -39,46 +56,46 @@ final class StreamCodec {
     }
 
     FieldCodec getFields() {
-        return fields;
+        return current.fields;
     }
 
     FieldCodec getStateFields() {
-        return stateFields;
+        return current.stateFields;
     }
 
     int getKeyIndex(String keyName) {
-        return getIndex(keyNames, keyName, ErrorCode.UNKNOWN_KEY_NAME, "key name");
+        return getIndex(current.keyNames, keyName, ErrorCode.UNKNOWN_KEY_NAME, "key name");
     }
 
     List<String> getAggregateNames(int keyIndex) {
-        return descriptor.keys().get(keyIndex).aggregateNames();
+        return current.descriptor.keys().get(keyIndex).aggregateNames();
     }
 
     String getKeyFieldName(int keyIndex) {
-        return descriptor
+        return current.descriptor
                 .fields()
-                .get(descriptor.keys().get(keyIndex).fieldId())
+                .get(current.descriptor.keys().get(keyIndex).fieldId())
                 .name();
     }
 
     /** Names the key's field in error messages. */
     String getKeyLabel(int keyIndex) {
-        return fields.getLabel(descriptor.keys().get(keyIndex).fieldId());
+        return current.fields.getLabel(current.descriptor.keys().get(keyIndex).fieldId());
     }
 
     /** Returns the text that nodes know for a caller's value of the primary key. */
     String encodePrimaryKey(String value) {
-        return fields.hashIfSensitive(descriptor.keys().get(0).fieldId(), value);
+        return current.fields.hashIfSensitive(current.descriptor.keys().get(0).fieldId(), value);
     }
 
     /** Returns what callers see for a result of {@link #encodePrimaryKey}. */
     String formatPrimaryKey(String text) {
-        return fields.formatText(descriptor.keys().get(0).fieldId(), text);
+        return current.fields.formatText(current.descriptor.keys().get(0).fieldId(), text);
     }
 
     /** Writes the value of a key, which for a composite key is in the form of {@link CompositeKeys}. */
     void writeKeyValue(ByteWriter writer, int keyIndex, String value) {
-        SchemaDescriptor.Key key = descriptor.keys().get(keyIndex);
+        SchemaDescriptor.Key key = current.descriptor.keys().get(keyIndex);
         List<Integer> fieldIds = key.fieldIds();
         List<String> values = fieldIds.size() == 1 ? List.of(value) : CompositeKeys.splitValues(value);
         if (values.size() != fieldIds.size()) {
@@ -89,7 +106,10 @@ final class StreamCodec {
         }
         for (int index = 0; index < values.size(); index++) {
             int fieldId = fieldIds.get(index);
-            FieldCodec.writeKey(writer, fields.getLabel(fieldId), fields.hashIfSensitive(fieldId, values.get(index)));
+            FieldCodec.writeKey(
+                    writer,
+                    current.fields.getLabel(fieldId),
+                    current.fields.hashIfSensitive(fieldId, values.get(index)));
         }
     }
 
@@ -109,28 +129,28 @@ final class StreamCodec {
     }
 
     int getDecisionIndex(String decisionName) {
-        return getIndex(decisionNames, decisionName, ErrorCode.UNKNOWN_DECISION, "decision");
+        return getIndex(current.decisionNames, decisionName, ErrorCode.UNKNOWN_DECISION, "decision");
     }
 
     int readDecisionIndex(ByteReader reader) {
         int decisionIndex = reader.readVarInt();
-        if (decisionIndex >= decisionNames.size()) {
+        if (decisionIndex >= current.decisionNames.size()) {
             throw new MalformedDataException("unknown decision index=%d".formatted(decisionIndex));
         }
         return decisionIndex;
     }
 
     String getDecisionName(int decisionIndex) {
-        return decisionNames.get(decisionIndex);
+        return current.decisionNames.get(decisionIndex);
     }
 
     FieldCodec getParameters(int decisionIndex) {
-        return parametersByDecision.get(decisionIndex);
+        return current.parametersByDecision.get(decisionIndex);
     }
 
     private List<String> getKeyFieldNames(int keyIndex) {
-        return descriptor.keys().get(keyIndex).fieldIds().stream()
-                .map(fieldId -> descriptor.fields().get(fieldId).name())
+        return current.descriptor.keys().get(keyIndex).fieldIds().stream()
+                .map(fieldId -> current.descriptor.fields().get(fieldId).name())
                 .toList();
     }
 
@@ -138,7 +158,9 @@ final class StreamCodec {
         int index = names.indexOf(name);
         if (index < 0) {
             throw new VelocityException(
-                    code, "unknown %s '%s'; stream '%s' has %s".formatted(description, name, descriptor.name(), names));
+                    code,
+                    "unknown %s '%s'; stream '%s' has %s"
+                            .formatted(description, name, current.descriptor.name(), names));
         }
         return index;
     }

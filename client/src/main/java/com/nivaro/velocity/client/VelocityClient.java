@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.time.Instant;
@@ -232,6 +233,15 @@ public final class VelocityClient implements AutoCloseable {
         return waitFor(() -> submitMetadataCommandAsync(command, isDryRun));
     }
 
+    /** Returns each partition's schema version, backfill and incomplete aggregates, by partition. Never stale. */
+    public CompletableFuture<List<SchemaProgress>> getSchemaProgressAsync() {
+        return startCall(null, SchemaCalls::readProgress);
+    }
+
+    public List<SchemaProgress> getSchemaProgress() {
+        return waitFor(this::getSchemaProgressAsync);
+    }
+
     /** Returns whether a node has answered, after which {@link #getLayout} and {@link #getSchema} never block. */
     public boolean isClusterKnown() {
         return submitter.getMetadata() != null;
@@ -249,6 +259,7 @@ public final class VelocityClient implements AutoCloseable {
                 .sum();
     }
 
+    /** Returns the newest schema that a node has announced. */
     public SchemaDescriptor getSchema() {
         return waitForCluster(null).getSchema();
     }

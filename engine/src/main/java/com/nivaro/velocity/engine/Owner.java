@@ -22,12 +22,21 @@ final class Owner {
     private final EntryProposer proposer;
     private final DeltaSender deltaSender;
     private final DeltaReceiver deltaReceiver;
+    private final SchemaUpdater schemaUpdater;
+    private final Backfiller backfiller;
+    private final Consumer<PendingWrite> writeQueue = this::addWrite;
     private final Consumer<PendingWrite> writeCompletion = this::completeWrite;
     private int pendingWeight;
     private long nextDigestNanos;
     private long digestOffset;
 
-    Owner(ShardContext context, RaftReplica raft, PartitionState state, PartitionStorage storage, long nowNanos) {
+    Owner(
+            ShardContext context,
+            RaftReplica raft,
+            PartitionState state,
+            PartitionStorage storage,
+            Checkpointer checkpointer,
+            long nowNanos) {
         host = context.host();
         this.raft = raft;
         this.state = state;
@@ -36,6 +45,8 @@ final class Owner {
         proposer = new EntryProposer(raft, context.clock(), state.getLogTime(), nowNanos);
         deltaSender = new DeltaSender(context, state, proposer, nowNanos);
         deltaReceiver = new DeltaReceiver(context, state, proposer);
+        schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
+        backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         // Tokens of lost writes wait until a command moves the offset into the new timeline, so one is proposed at
         // once.
         boolean startsTimeline = Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0;
@@ -46,6 +57,11 @@ final class Owner {
     void addWrite(PendingWrite write) {
         pendingWeight += write.weight;
         latches.acquire(write);
+    }
+
+    /** Returns whether new writes must wait. */
+    boolean isChangingSchema() {
+        return schemaUpdater.isChangingSchema();
     }
 
     int getPendingWeight() {
@@ -82,13 +98,17 @@ final class Owner {
             digestOffset = state.getOffset() + 1;
         }
         deltaSender.proposeTrim(nowNanos);
+        schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);
         return proposer.poll(nowNanos);
     }
 
     /** Acts on the entries that were applied, after replication is polled. Returns the next deadline. */
     long poll(long nowNanos) {
-        long deadline = Math.min(deltaSender.poll(nowNanos), lookups.poll(nowNanos));
-        return lookups.hasCompleted() && raft.canPropose() ? nowNanos : deadline;
+        long deadline = isChangingSchema() ? Shard.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
+        deadline = Math.min(deadline, Math.min(deltaSender.poll(nowNanos), lookups.poll(nowNanos)));
+        return (lookups.hasCompleted() || schemaUpdater.canPropose(pendingWeight > 0)) && raft.canPropose()
+                ? nowNanos
+                : deadline;
     }
 
     void applyEntry(long index, long epoch, byte[] payload, int offset) {

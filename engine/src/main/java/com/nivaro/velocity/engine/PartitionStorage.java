@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.LogStorage;
 import java.util.List;
@@ -22,6 +23,9 @@ public interface PartitionStorage {
 
     /** Reads checkpointed records. The result has the value of each key, or null, in the order of {@code keys}. */
     void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback);
+
+    /** Runs {@code scan} over the checkpointed records, off the shard's thread. */
+    void scanRecords(RecordScan scan, Runnable callback);
 
     /** Installs {@code cut} durably, and retries while the disk is full. */
     void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback);

@@ -17,8 +17,6 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.Membership;
 import com.nivaro.velocity.raft.RaftHost;
 import com.nivaro.velocity.raft.RaftReplica;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -39,8 +37,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private final DeltaAcknowledger deltaAcknowledger;
     private final QueueAdmission writeAdmission;
 
-    /** Writes that arrived after an election but before the new owner had applied all earlier entries. */
-    private final List<PendingWrite> deferredWrites = new ArrayList<>();
+    private final DeferredWrites deferredWrites = new DeferredWrites();
 
     private PartitionState state;
     private Checkpointer checkpointer;
@@ -111,14 +108,15 @@ final class Replica implements RaftHost, AutoCloseable {
             return;
         }
         int bodyBytes = body.getRemaining();
-        PreparedWrite prepared = state.prepareWrite(type, body);
+        PreparedWrite prepared = owner == null || owner.isChangingSchema() || !deferredWrites.isEmpty()
+                ? null
+                : state.prepareWrite(type, body);
         Request admitted =
                 writeAdmission.admitRequest(request, PendingWrite.computeWeight(bodyBytes), getPendingWriteWeight());
-        PendingWrite write = new PendingWrite(admitted, prepared, bodyBytes, type == FrameType.DECIDE);
-        if (owner == null) {
-            deferredWrites.add(write);
+        if (owner == null || prepared == null) {
+            deferredWrites.addWrite(type, admitted, body);
         } else {
-            owner.addWrite(write);
+            owner.addWrite(new PendingWrite(admitted, prepared, bodyBytes, type == FrameType.DECIDE));
         }
     }
 
@@ -135,6 +133,7 @@ final class Replica implements RaftHost, AutoCloseable {
             accepted = owner != null
                     && raft.canPropose()
                     && findLogOverload() == null
+                    && header.schemaVersion() <= state.getSchema().getVersion()
                     && owner.getDeltaReceiver().receiveBatch(header, batch, nowNanos);
         } else {
             accepted = !relayed && ownerNodeId != NodeAddress.NO_NODE && isWritable(ownerNodeId);
@@ -177,11 +176,12 @@ final class Replica implements RaftHost, AutoCloseable {
         long deadline = owner == null ? Shard.NO_DEADLINE : owner.proposeCommands(nowNanos);
         deadline = Math.min(deadline, raft.poll(nowNanos));
         if (owner == null && raft.canPropose() && context.clock().isKnown()) {
-            owner = new Owner(context, raft, state, storage, nowNanos);
-            deferredWrites.forEach(owner::addWrite);
-            deferredWrites.clear();
+            owner = new Owner(context, raft, state, storage, checkpointer, nowNanos);
         }
         if (owner != null) {
+            if (!deferredWrites.isEmpty() && !owner.isChangingSchema()) {
+                resumeWrites(owner);
+            }
             deadline = Math.min(deadline, owner.poll(nowNanos));
         }
         deadline = Math.min(deadline, deltaAcknowledger.poll(state, raft.getOwnerNodeId(), nowNanos));
@@ -292,6 +292,7 @@ final class Replica implements RaftHost, AutoCloseable {
         } else {
             owner.applyEntry(index, epoch, payload, offset);
         }
+        context.schemas().adoptApplied(state.getSchema());
     }
 
     @Override
@@ -304,8 +305,7 @@ final class Replica implements RaftHost, AutoCloseable {
             owner.abortWrites(redirection);
             owner = null;
         }
-        deferredWrites.forEach(redirection);
-        deferredWrites.clear();
+        deferredWrites.drainWrites(write -> redirectRequest(write.request(), ownerNodeId, epoch));
     }
 
     @Override
@@ -323,7 +323,22 @@ final class Replica implements RaftHost, AutoCloseable {
         state.close();
     }
 
+    private void resumeWrites(Owner currentOwner) {
+        deferredWrites.drainWrites(write -> {
+            try {
+                PreparedWrite prepared = state.prepareWrite(write.type(), new ByteReader(write.body()));
+                currentOwner.addWrite(new PendingWrite(
+                        write.request(), prepared, write.body().length, write.type() == FrameType.DECIDE));
+            } catch (VelocityException refusal) {
+                write.request().refuse(context.schemas().translateRefusal(state, refusal));
+            } catch (MalformedDataException exception) {
+                write.request().refuseMalformed(exception);
+            }
+        });
+    }
+
     private void attachState(long checkpointIndex, long nowNanos) {
+        context.schemas().adoptApplied(state.getSchema());
         checkpointer = new Checkpointer(context, raft, state, storage, checkpointIndex, nowNanos);
         backupRecorder = new BackupRecorder(
                 raft, storage, checkpointer, context.getLayout().getPartitionCount());
@@ -368,7 +383,7 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     private int getPendingWriteWeight() {
-        return owner == null ? deferredWrites.size() : owner.getPendingWeight();
+        return deferredWrites.getWeight() + (owner == null ? 0 : owner.getPendingWeight());
     }
 
     private @Nullable String findStateOverload() {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.function.Consumer;
@@ -10,6 +11,10 @@ import java.util.function.Consumer;
 record Request(ClientSession session, long id, long deadlineNanos) {
     void refuse(VelocityException reason) {
         refuse(reason.getCode(), String.valueOf(reason.getMessage()));
+    }
+
+    void refuseMalformed(MalformedDataException cause) {
+        refuse(ErrorCode.INVALID_INPUT, "malformed request: " + cause.getMessage());
     }
 
     void refuse(ErrorCode code, String message) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -53,7 +54,16 @@ public final class Shard implements AutoCloseable {
         LayoutHolder layoutHolder = new LayoutHolder(config.layout());
         PeerMessenger messenger = new PeerMessenger(config, layoutHolder, host);
         SourceProofRounds rounds = new SourceProofRounds(config, layoutHolder, messenger, random.nextLong(), nowNanos);
-        context = new ShardContext(config, layoutHolder, host, messenger, new ClusterClock(nowNanos), rounds, random);
+        context = new ShardContext(
+                config,
+                layoutHolder,
+                new SchemaHolder(host),
+                new BackfillPacer(nowNanos),
+                host,
+                messenger,
+                new ClusterClock(nowNanos),
+                rounds,
+                random);
         replicasByPartition = new Replica[config.layout().getPartitionCount()];
         partitions.forEach(this::addReplica);
         nextClockNanos = nowNanos;
@@ -87,7 +97,13 @@ public final class Shard implements AutoCloseable {
             switch (type) {
                 case APPEND, BIND, DECIDE, ACCEPT_RESTORE ->
                     getReplica(partition).receiveWrite(type, request, frame);
-                case READ_AGGREGATES, READ_EVENT, READ_STATE, READ_BINDING, READ_OUTCOME, READ_OUTCOME_FEED ->
+                case READ_AGGREGATES,
+                        READ_EVENT,
+                        READ_STATE,
+                        READ_BINDING,
+                        READ_OUTCOME,
+                        READ_OUTCOME_FEED,
+                        READ_SCHEMA_PROGRESS ->
                     getReplica(partition).getReads().receiveRead(type, request, frame, host.getMonotonicNanos());
                 case PING -> request.answerEmpty();
                 case STATUS -> request.answer(getStatus()::write);
@@ -100,13 +116,15 @@ public final class Shard implements AutoCloseable {
                 case METADATA_COMMAND, READ_METADATA ->
                     throw new MalformedDataException(
                             "%s needs partition=%d".formatted(type, ClusterLayout.METADATA_PARTITION));
-                case HELLO, WELCOME, OWNER_CHANGED, LAYOUT_CHANGED, RESPONSE ->
+                case HELLO, WELCOME, OWNER_CHANGED, LAYOUT_CHANGED, SCHEMA_CHANGED, RESPONSE ->
                     throw new MalformedDataException("frame type %s is not a request".formatted(type));
             }
         } catch (VelocityException exception) {
-            request.refuse(exception);
+            Replica replica = partition < replicasByPartition.length ? replicasByPartition[partition] : null;
+            request.refuse(
+                    replica == null ? exception : context.schemas().translateRefusal(replica.getState(), exception));
         } catch (MalformedDataException exception) {
-            request.refuse(ErrorCode.INVALID_INPUT, "malformed request: " + exception.getMessage());
+            request.refuseMalformed(exception);
         }
     }
 
@@ -157,6 +175,11 @@ public final class Shard implements AutoCloseable {
             replicas.forEach(
                     replica -> replica.getRaft().setMembership(Membership.fromLayout(layout, replica.getPartition())));
         }
+    }
+
+    /** Adopts a schema that the metadata group has committed. Each partition's owner then logs it. */
+    public void updateSchema(Schema schema) {
+        context.schemas().adoptCommitted(schema);
     }
 
     /** Starts a replica. An empty one becomes a learner, and fills itself from its peers. */

@@ -9,6 +9,8 @@ import java.util.SplittableRandom;
 record ShardContext(
         ShardConfig config,
         LayoutHolder layoutHolder,
+        SchemaHolder schemas,
+        BackfillPacer backfillPacer,
         ShardHost host,
         PeerMessenger messenger,
         ClusterClock clock,

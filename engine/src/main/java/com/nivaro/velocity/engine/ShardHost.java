@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -40,6 +41,9 @@ public interface ShardHost {
 
     /** Tells this shard's clients about a partition's new owner. */
     void onOwnerChanged(PartitionOwner owner);
+
+    /** Tells this shard's clients about a newer schema, before any answer that uses it. */
+    default void onSchemaChanged(Schema schema) {}
 
     void addCounters(Map<String, Long> counters);
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.protocol.BackupTicket;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.LogStorage;
@@ -40,6 +41,12 @@ final class TrackedStorage implements PartitionStorage {
     @Override
     public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
         storage.readRecords(keys, trackWork(callback));
+    }
+
+    @Override
+    public void scanRecords(RecordScan scan, Runnable callback) {
+        Consumer<RecordScan> completion = trackWork(_ -> callback.run());
+        storage.scanRecords(scan, () -> completion.accept(scan));
     }
 
     @Override

@@ -2,51 +2,96 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.schema.AggregateDefinition;
 import com.nivaro.velocity.processor.schema.AggregateFunction;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
-import java.math.BigInteger;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Derives the values of a key's aggregates from the results that a {@link ColumnStore} has loaded. */
 final class AggregateResults {
-    private final AggregateDefinition[] aggregates;
+    /** By id; null for one that has been dropped. */
+    private final @Nullable AggregateDefinition[] aggregates;
+
     private final ColumnStore columns;
     private final int[] columnByAggregate;
 
     /** The count of an {@code avg}. */
     private final int[] lastColumnByAggregate;
 
-    AggregateResults(List<AggregateDefinition> definitions, ColumnStore columns) {
-        aggregates = definitions.toArray(AggregateDefinition[]::new);
+    /** The coverages of the aggregate's columns that were added to a live schema. */
+    private final Coverage[][] coveragesByAggregate;
+
+    private final KeyDefinition key;
+
+    AggregateResults(KeyDefinition key, ColumnStore columns) {
+        this.key = key;
         this.columns = columns;
-        List<List<Column>> columnLists =
-                definitions.stream().map(Column::listColumns).toList();
-        columnByAggregate = columnLists.stream()
-                .mapToInt(list -> columns.getColumns().indexOf(list.getFirst()))
-                .toArray();
-        lastColumnByAggregate = columnLists.stream()
-                .mapToInt(list -> columns.getColumns().indexOf(list.getLast()))
-                .toArray();
+        int count = key.aggregateNames().size();
+        aggregates = new AggregateDefinition[count];
+        columnByAggregate = new int[count];
+        lastColumnByAggregate = new int[count];
+        coveragesByAggregate = new Coverage[count][0];
+        for (AggregateDefinition aggregate : key.aggregates()) {
+            int index = key.aggregateNames().indexOf(aggregate.name());
+            List<Integer> indexes = Column.listColumns(aggregate).stream()
+                    .map(columns.getColumns()::indexOf)
+                    .toList();
+            aggregates[index] = aggregate;
+            columnByAggregate[index] = indexes.getFirst();
+            lastColumnByAggregate[index] = indexes.getLast();
+            coveragesByAggregate[index] = indexes.stream()
+                    .map(columns::findCoverage)
+                    .filter(Objects::nonNull)
+                    .toArray(Coverage[]::new);
+        }
+    }
+
+    List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
+        List<SchemaProgress.IncompleteAggregate> incomplete = new ArrayList<>();
+        for (int index = 0; index < aggregates.length; index++) {
+            if (!isComplete(index, asOf)) {
+                long completionTime = Arrays.stream(coveragesByAggregate[index])
+                        .mapToLong(Coverage::estimateCompletionTime)
+                        .max()
+                        .orElseThrow();
+                incomplete.add(new SchemaProgress.IncompleteAggregate(
+                        key.name(), key.aggregateNames().get(index), completionTime));
+            }
+        }
+        return incomplete;
     }
 
     /** Writes the {@code aggregates} encoding. */
     void writeValues(ByteWriter answer) {
         answer.writeVarLong(aggregates.length);
         for (int index = 0; index < aggregates.length; index++) {
+            AggregateDefinition aggregate = aggregates[index];
+            if (aggregate == null) {
+                AggregateValues.writeDropped(answer);
+                continue;
+            }
+            if (!isComplete(index, columns.getResultTime())) {
+                AggregateValues.writeIncompleteMark(answer);
+            }
             int column = columnByAggregate[index];
-            AggregateFunction function = aggregates[index].function();
+            AggregateFunction function = aggregate.function();
             if (function == AggregateFunction.COUNT || function == AggregateFunction.SUM) {
                 AggregateValues.writeInteger(answer, columns.getLowResult(column), columns.getHighResult(column));
             } else {
-                writeOtherValue(index, answer);
+                writeOtherValue(aggregate, index, answer);
             }
         }
     }
 
-    /** Returns the values that an expression can read: all but null and sums beyond 64 bits. */
+    /** Returns the values that an expression can read: all but null, incomplete values and sums beyond 64 bits. */
     Map<String, Object> getValuesByName() {
         ByteWriter encoded = new ByteWriter();
         writeValues(encoded);
@@ -56,16 +101,27 @@ final class AggregateResults {
         for (int index = 0; index < count; index++) {
             Object value = AggregateValues.read(reader);
             if (value instanceof AggregateValues.LowerBound bound) {
-                values.put(aggregates[index].name(), bound.value());
-            } else if (value != null && !(value instanceof BigInteger)) {
-                values.put(aggregates[index].name(), value);
+                values.put(key.aggregateNames().get(index), bound.value());
+            } else if (value instanceof Long
+                    || value instanceof Double
+                    || value instanceof String
+                    || value instanceof Boolean) {
+                values.put(key.aggregateNames().get(index), value);
             }
         }
         return values;
     }
 
-    private void writeOtherValue(int index, ByteWriter answer) {
-        AggregateDefinition aggregate = aggregates[index];
+    private boolean isComplete(int index, long asOf) {
+        for (Coverage coverage : coveragesByAggregate[index]) {
+            if (!coverage.isComplete(asOf)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void writeOtherValue(AggregateDefinition aggregate, int index, ByteWriter answer) {
         int column = columnByAggregate[index];
         long low = columns.getLowResult(column);
         long high = columns.getHighResult(column);

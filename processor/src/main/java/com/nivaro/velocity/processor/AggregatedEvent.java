@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import java.util.HashMap;
 import java.util.List;
@@ -41,6 +42,12 @@ final class AggregatedEvent {
 
     boolean isPresent(int fieldId) {
         return fieldId == primaryKeyId || values.isPresent(fieldId);
+    }
+
+    /** Returns whether a string field that is present has the size of a key. */
+    boolean isValidKey(int fieldId) {
+        int byteCount = PackedText.validate(openText(fieldId));
+        return byteCount >= 1 && byteCount <= Limits.MAX_KEY_BYTES;
     }
 
     long getNumber(int fieldId) {

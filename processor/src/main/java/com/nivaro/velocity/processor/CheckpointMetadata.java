@@ -1,23 +1,31 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.List;
 import java.util.function.Supplier;
 
 /**
  * The format of the state that is neither a record nor a window input: a {@code u8} format version, the identity of the
- * partition and of its schema, and then each component's own section.
+ * partition and of its first schema, the later versions, and then each component's own section.
  */
-record CheckpointMetadata(Schema schema, int partition, int partitionCount) {
-    private static final int VERSION = 3;
+record CheckpointMetadata(int partition, int partitionCount) {
+    private static final int VERSION = 4;
 
     /** Captures the state. Any thread may call the result, which does the work that grows with the outbox. */
     Supplier<byte[]> captureState(PartitionComponents components) {
         ByteWriter metadata = new ByteWriter(1024).writeByte(VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
-        metadata.writeVarLong(schema.getVersion()).writeLong(schema.getFingerprint());
+        List<Schema> versions = components.getSchema().listVersions();
+        metadata.writeLong(versions.getFirst().getFingerprint());
+        metadata.writeList(
+                versions.subList(1, versions.size()),
+                (schema, out) -> schema.getSource().write(out));
+        components.windows().writeCheckpoint(metadata);
         components.progress().writeCheckpoint(metadata);
         components.digest().writeCheckpoint(metadata);
         components.feed().writeCheckpoint(metadata);
@@ -40,11 +48,19 @@ record CheckpointMetadata(Schema schema, int partition, int partitionCount) {
             throw new IllegalStateException("the checkpoint is of partition %d of %d, but expected partition %d of %d"
                     .formatted(storedPartition, storedPartitionCount, partition, partitionCount));
         }
-        if (metadata.readVarLong() != schema.getVersion() || metadata.readLong() != schema.getFingerprint()) {
+        if (metadata.readLong() != components.getSchema().getFingerprint()) {
             throw new IllegalStateException(
-                    "the checkpoint of partition=%d was written with another schema; restore the original schema file"
+                    "the checkpoint of partition=%d was written with another schema than version 1 of this cluster"
                             .formatted(partition));
         }
+        for (SchemaSource source : metadata.readList(SchemaSource::read)) {
+            try {
+                components.changeSchema(components.getSchema().resolveSuccessor(source));
+            } catch (SchemaException exception) {
+                throw new MalformedDataException("the checkpoint has an invalid schema: " + exception.getMessage());
+            }
+        }
+        components.windows().restoreCheckpoint(metadata);
         components.progress().restoreCheckpoint(metadata);
         components.digest().restoreCheckpoint(metadata);
         components.feed().restoreCheckpoint(metadata);

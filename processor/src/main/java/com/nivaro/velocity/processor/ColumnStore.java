@@ -10,38 +10,97 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The state of the columns of one key name. The {@linkplain Column#isReplayed replayed} columns come first, by window
- * length, and are in a {@link WindowStore}. Each of the others has an {@link AggregateTable} of its own.
+ * The state of the columns of one key name, as one version of the schema sees it. The {@linkplain Column#isReplayed
+ * replayed} columns that the stream began with come first, by window length, and are in a {@link WindowStore}. Each of
+ * the others has a {@link ColumnTable}. The versions share that state, so an input of an earlier one reaches the columns
+ * that remain.
  */
 final class ColumnStore implements AutoCloseable {
     private final List<Column> columns;
     private final int replayedCount;
     private final long longestReplayedMillis;
     private final WindowStore store;
-    private final AggregateTable[] tables;
+    private final ColumnTable[] tables;
     private final WindowKey tableKey = new WindowKey();
+
+    /** For each column, its index in the store, or an index after those of the store. */
+    private final int[] slotByColumn;
+
     private final long[] replayedValues;
 
-    /** Two longs per column, as in {@link AggregateTable#loadResult}. */
+    /** Two longs per slot, as in {@link AggregateTable#loadResult}. */
     private final long[] results;
 
-    ColumnStore(Collection<Column> requiredColumns, long hashSeed) {
-        columns = requiredColumns.stream()
+    private long resultTime;
+
+    private ColumnStore(List<Column> columns, int[] replayedSlots, WindowStore store, List<ColumnTable> tables) {
+        this.columns = columns;
+        this.store = store;
+        this.tables = tables.toArray(ColumnTable[]::new);
+        replayedCount = replayedSlots.length;
+        longestReplayedMillis = replayedCount == 0 ? 0 : getReplayedMillis(columns.get(replayedCount - 1));
+        int slotCount = store.getColumnCount() + tables.size();
+        slotByColumn = IntStream.concat(
+                        Arrays.stream(replayedSlots), IntStream.range(store.getColumnCount(), slotCount))
+                .toArray();
+        replayedValues = new long[store.getColumnCount()];
+        results = new long[2 * slotCount];
+        BitSet liveSlots = new BitSet();
+        Arrays.stream(replayedSlots).forEach(liveSlots::set);
+        store.retainColumns(liveSlots, getTables());
+    }
+
+    static ColumnStore createEmpty(Collection<Column> requiredColumns, long hashSeed) {
+        List<Column> columns = requiredColumns.stream()
                 .distinct()
                 .sorted(Comparator.comparingLong(ColumnStore::getReplayedMillis))
                 .toList();
-        replayedCount = (int) columns.stream().filter(Column::isReplayed).count();
-        List<WindowSpec> windows = groupByWindow(columns.subList(0, replayedCount));
-        longestReplayedMillis = windows.isEmpty() ? 0 : windows.getLast().windowMillis();
-        tables = columns.stream().skip(replayedCount).map(Column::createTable).toArray(AggregateTable[]::new);
-        store = new WindowStore(windows, List.of(tables), hashSeed);
-        replayedValues = new long[replayedCount];
-        results = new long[2 * columns.size()];
+        int replayedCount = (int) columns.stream().filter(Column::isReplayed).count();
+        return new ColumnStore(
+                columns,
+                IntStream.range(0, replayedCount).toArray(),
+                new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed),
+                columns.stream()
+                        .skip(replayedCount)
+                        .map(column -> new ColumnTable(column, null))
+                        .toList());
+    }
+
+    /** Keeps the state of those of {@code requiredColumns} that exist, frees the rest, and adds a table for each new one. */
+    ColumnStore createSuccessor(Collection<Column> requiredColumns, int sourceCount) {
+        List<Column> nextColumns = new ArrayList<>();
+        IntStream.Builder nextSlots = IntStream.builder();
+        List<ColumnTable> nextTables = new ArrayList<>();
+        for (int column = 0; column < columns.size(); column++) {
+            if (requiredColumns.contains(columns.get(column))) {
+                nextColumns.add(columns.get(column));
+                if (column < replayedCount) {
+                    nextSlots.add(slotByColumn[column]);
+                } else {
+                    nextTables.add(tables[column - replayedCount]);
+                }
+            } else if (column >= replayedCount) {
+                tables[column - replayedCount].dropTable();
+            }
+        }
+        for (Column column : requiredColumns) {
+            if (!nextColumns.contains(column)) {
+                nextColumns.add(column);
+                nextTables.add(new ColumnTable(column, new Coverage(column.window(), sourceCount)));
+            }
+        }
+        return new ColumnStore(List.copyOf(nextColumns), nextSlots.build().toArray(), store, nextTables);
     }
 
     List<Column> getColumns() {
@@ -49,7 +108,35 @@ final class ColumnStore implements AutoCloseable {
     }
 
     List<AggregateTable> getTables() {
-        return List.of(tables);
+        return Arrays.stream(tables).map(column -> column.table).toList();
+    }
+
+    @Nullable
+    Coverage findCoverage(int column) {
+        return column < replayedCount ? null : tables[column - replayedCount].coverage;
+    }
+
+    /** Returns those of the columns that were added to a live schema. */
+    List<Coverage> listCoverages() {
+        return Arrays.stream(tables)
+                .map(column -> column.coverage)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns the indexes of the added columns that match {@code condition}. */
+    BitSet selectColumns(Predicate<Coverage> condition) {
+        BitSet selected = new BitSet();
+        for (int column = replayedCount; column < columns.size(); column++) {
+            Coverage coverage = findCoverage(column);
+            selected.set(column, coverage != null && condition.test(coverage));
+        }
+        return selected;
+    }
+
+    /** Returns the time of the loaded results, if any column has a table. */
+    long getResultTime() {
+        return resultTime;
     }
 
     WindowStore getStore() {
@@ -64,7 +151,7 @@ final class ColumnStore implements AutoCloseable {
     /** Adds an event to a key and, if {@code loadsResults}, loads the key's results at {@code logTime}. */
     void addEvent(WindowOperation key, byte[] array, long time, Operands event, long logTime, boolean loadsResults) {
         for (int column = 0; column < replayedCount; column++) {
-            replayedValues[column] = event.getNumber(column);
+            replayedValues[slotByColumn[column]] = event.getNumber(column);
         }
         addReplayedValues(key, array, time, logTime, loadsResults);
         if (tables.length == 0) {
@@ -81,24 +168,43 @@ final class ColumnStore implements AutoCloseable {
         }
     }
 
+    /** Adds a stored event to the {@code selected} columns only, which must have tables. */
+    void backfillEvent(WindowOperation key, byte[] array, long time, Operands event, BitSet selected, long logTime) {
+        store.requireOpen();
+        tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
+        for (int column = replayedCount; column < columns.size(); column++) {
+            if (selected.get(column) && event.isInColumn(column)) {
+                addToTable(column, time, event, logTime);
+            }
+        }
+    }
+
     /** Returns whether the two versions of an event differ in any count or sum. */
     boolean needsCorrection(Operands before, Operands after) {
         for (int column = 0; column < columns.size(); column++) {
-            if (columns.get(column).function().isInvertible() && before.getNumber(column) != after.getNumber(column)) {
+            if (isCorrected(column, before, after)) {
                 return true;
             }
         }
         return false;
     }
 
-    /** Replaces the contribution of an event to the counts and sums. */
-    void correctEvent(WindowOperation key, byte[] array, long time, Operands before, Operands after, long logTime) {
+    /** Replaces the contribution of an event to the counts and sums, except to the tables of {@code skipped} columns. */
+    void correctEvent(
+            WindowOperation key,
+            byte[] array,
+            long time,
+            Operands before,
+            Operands after,
+            BitSet skipped,
+            long logTime) {
         // A difference can have 65 bits, so it is added in three parts of 64.
         for (int part = 0; part < 3; part++) {
             long allBits = 0;
             for (int column = 0; column < replayedCount; column++) {
-                replayedValues[column] = getDifferencePart(before.getNumber(column), after.getNumber(column), part);
-                allBits |= replayedValues[column];
+                long difference = getDifferencePart(before.getNumber(column), after.getNumber(column), part);
+                replayedValues[slotByColumn[column]] = difference;
+                allBits |= difference;
             }
             if (allBits != 0) {
                 addReplayedValues(key, array, time, logTime, false);
@@ -107,10 +213,12 @@ final class ColumnStore implements AutoCloseable {
         store.requireOpen();
         tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
         for (int column = replayedCount; column < columns.size(); column++) {
-            if (columns.get(column).function().isInvertible() && before.getNumber(column) != after.getNumber(column)) {
+            if (!skipped.get(column)
+                    && !tables[column - replayedCount].isDropped()
+                    && isCorrected(column, before, after)) {
                 long high = after.getNumber(column) < before.getNumber(column) ? -1 : 0;
                 long low = after.getNumber(column) - before.getNumber(column);
-                tables[column - replayedCount].addNumber(tableKey, time, low, high, logTime);
+                tables[column - replayedCount].table.addNumber(tableKey, time, low, high, logTime);
             }
         }
     }
@@ -123,7 +231,9 @@ final class ColumnStore implements AutoCloseable {
         }
         store.requireOpen();
         tableKey.wrap(key.hash, snapshot.getArray(), key.keyOffset, key.keyLength);
-        tables[tableIndex].restoreEntries(tableKey, snapshot, logTime);
+        if (!tables[tableIndex].isDropped()) {
+            tables[tableIndex].table.restoreEntries(tableKey, snapshot, logTime);
+        }
     }
 
     void loadResults(byte[] array, int keyOffset, int keyLength, long asOf) {
@@ -134,21 +244,25 @@ final class ColumnStore implements AutoCloseable {
     }
 
     long getLowResult(int column) {
-        return results[2 * column];
+        return results[2 * slotByColumn[column]];
     }
 
     long getHighResult(int column) {
-        return results[2 * column + 1];
+        return results[2 * slotByColumn[column] + 1];
     }
 
     /** Returns the loaded {@code text} of a {@code first} or {@code last} column. */
     ByteWriter getTextResult(int column) {
-        return ((FirstLastTable) tables[column - replayedCount]).getResultText();
+        return ((FirstLastTable) tables[column - replayedCount].table).getResultText();
     }
 
     @Override
     public void close() {
         store.close();
+    }
+
+    private boolean isCorrected(int column, Operands before, Operands after) {
+        return columns.get(column).function().isInvertible() && before.getNumber(column) != after.getNumber(column);
     }
 
     private void addReplayedValues(WindowOperation key, byte[] array, long time, long logTime, boolean loadsResults) {
@@ -164,7 +278,10 @@ final class ColumnStore implements AutoCloseable {
     }
 
     private void addToTable(int column, long time, Operands event, long logTime) {
-        AggregateTable table = tables[column - replayedCount];
+        if (tables[column - replayedCount].isDropped()) {
+            return;
+        }
+        AggregateTable table = tables[column - replayedCount].table;
         if (columns.get(column).isText()) {
             int offset = event.getTextOffset(column);
             table.addText(tableKey, time, event.getTextArray(), offset, event.getTextLength(column), logTime);
@@ -175,8 +292,9 @@ final class ColumnStore implements AutoCloseable {
     }
 
     private void loadTableResults(long asOf) {
+        resultTime = asOf;
         for (int index = 0; index < tables.length; index++) {
-            tables[index].loadResult(tableKey, asOf, results, 2 * (replayedCount + index));
+            tables[index].table.loadResult(tableKey, asOf, results, 2 * slotByColumn[replayedCount + index]);
         }
     }
 

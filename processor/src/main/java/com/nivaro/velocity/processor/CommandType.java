@@ -50,7 +50,15 @@ enum CommandType {
     ACCEPT_RESTORE(41),
 
     /** Takes the position of a command that a restore leaves out. The body is empty. */
-    OMITTED(42);
+    OMITTED(42),
+    /** The next version of the schema: its {@code var} number and its source. */
+    SCHEMA(50),
+    /**
+     * Stored events for added columns: {@code var} stream, the sized key after which the range starts, for each event
+     * {@code true} and its sized key and value, {@code false}, the sized last key of the range, and the {@code var}
+     * number of events that count as progress.
+     */
+    BACKFILL(51);
 
     private static final @Nullable CommandType[] BY_CODE = new CommandType[256];
 

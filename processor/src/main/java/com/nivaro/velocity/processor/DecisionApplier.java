@@ -54,7 +54,7 @@ final class DecisionApplier {
             FieldValues updatedValues = loadValues(body, updatedEvent);
             byte[] eventKey = body.createEventKey();
             records.putRecord(eventKey, updatedEvent.array());
-            aggregator.correctEvent(eventKey, updatedEvent.time(), values, updatedValues);
+            aggregator.correctEvent(eventKey, updatedEvent, values, updatedValues);
             values = updatedValues;
         }
         byte[] outcome = recordOutcome(body, body.computeDecisionId(), verdict, values, state);

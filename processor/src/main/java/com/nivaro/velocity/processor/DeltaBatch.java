@@ -9,11 +9,14 @@ import com.nivaro.velocity.protocol.MalformedDataException;
  * var}. The deltas follow, as window inputs in the format of {@link KeyWindows}.
  */
 final class DeltaBatch {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
 
     int source;
     int destination;
+
+    /** Of the source when it sent the batch. The destination needs at least this version to read the deltas. */
     long schemaVersion;
+
     /** The number of the delta before the first. It is {@code firstSequence - 1} except at the start of a timeline. */
     long previousSequence;
 

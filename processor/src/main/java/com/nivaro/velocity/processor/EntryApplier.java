@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -18,8 +17,7 @@ final class EntryApplier {
 
     private final PartitionComponents components;
     private final PartitionWindows windows;
-    private final EventApplier events;
-    private final DecisionApplier decisions;
+    private final SchemaApplier schemas;
     private final Step[] steps = new Step[GROUP_SIZE];
     private final ByteReader entry = new ByteReader();
     private final ByteReader decoder = new ByteReader();
@@ -28,14 +26,17 @@ final class EntryApplier {
     /** The part of a guarded append's answer that follows its outcome. */
     private final ByteWriter appendAnswer = new ByteWriter();
 
+    private EventApplier events;
+    private DecisionApplier decisions;
     private int stepCount;
     private long epoch;
 
-    EntryApplier(Schema schema, PartitionComponents components) {
+    EntryApplier(PartitionComponents components) {
         this.components = components;
         windows = components.windows();
-        events = new EventApplier(schema, components);
-        decisions = new DecisionApplier(schema, components, events);
+        schemas = new SchemaApplier(components);
+        events = new EventApplier(components.getSchema(), components);
+        decisions = new DecisionApplier(components.getSchema(), components, events);
         Arrays.setAll(steps, index -> new Step());
     }
 
@@ -63,6 +64,9 @@ final class EntryApplier {
                 int streamId = RecordKeys.readStreamId(decoder.wrap(payload, start, length));
                 PackedText.skip(decoder);
                 windows.decodeKey(windows.getWindowsIndex(streamId, 0), decoder, step.key);
+            } else if (type == CommandType.SCHEMA) {
+                // The keys of later steps must be decoded with the new version.
+                applySteps(payload, sink);
             }
         }
         applySteps(payload, sink);
@@ -148,6 +152,12 @@ final class EntryApplier {
             case TRIM -> components.outbox().applyTrimCommand(command);
             case DIGEST ->
                 components.digest().applyCommand(command, components.progress().getOffset());
+            case SCHEMA -> {
+                schemas.applySchema(command);
+                events = new EventApplier(components.getSchema(), components);
+                decisions = new DecisionApplier(components.getSchema(), components, events);
+            }
+            case BACKFILL -> schemas.applyBackfill(command, new EventAggregator(components.getSchema(), components));
             case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
             case APPEND, DELIVER, SKIP_DELTAS, DUPLICATE, REFUSE, REPEAT_BINDING, OMITTED -> {}

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.PackedText;
+import java.util.function.Predicate;
 
 /**
  * Turns new and updated events into window inputs: it applies those of the primary key, and queues those of secondary
@@ -13,17 +14,22 @@ final class EventAggregator {
     private final ApplyProgress progress;
     private final PartitionWindows windows;
     private final Outbox outbox;
+    private final EventStatistics[] statisticsByStream;
     private final AggregatedEvent[] eventByStream;
     private final AggregatedEvent[] previousEventByStream;
-    private final WindowOperation correctedKey = new WindowOperation();
+    private final WindowOperation storedKey = new WindowOperation();
+    private final WindowOperation inputKey = new WindowOperation();
     private final ByteReader reader = new ByteReader();
-    private final ByteWriter secondaryKey = new ByteWriter();
+    private final ByteWriter keyValue = new ByteWriter();
     private final ByteWriter input = new ByteWriter();
 
     EventAggregator(Schema schema, PartitionComponents components) {
         progress = components.progress();
         windows = components.windows();
         outbox = components.outbox();
+        statisticsByStream = schema.getStreams().stream()
+                .map(stream -> windows.getStatistics(stream.id()))
+                .toArray(EventStatistics[]::new);
         eventByStream = schema.getStreams().stream().map(AggregatedEvent::new).toArray(AggregatedEvent[]::new);
         previousEventByStream =
                 schema.getStreams().stream().map(AggregatedEvent::new).toArray(AggregatedEvent[]::new);
@@ -44,6 +50,7 @@ final class EventAggregator {
         KeyWindows primary = windows.getWindows(primaryKey.windowsIndex);
         int streamId = primary.getDefinition().streamId();
         long logTime = progress.getLogTime();
+        statisticsByStream[streamId].addEvent(time);
         AggregatedEvent event = eventByStream[streamId].wrap(array, recordKeyOffset, primaryKey, time, values);
         if (primary.loadEvent(event)) {
             primary.addLoadedEvent(primaryKey, array, time, logTime, loadsTotals);
@@ -56,47 +63,69 @@ final class EventAggregator {
         }
         for (int keyIndex = 1; keyIndex < windows.getKeyNameCount(streamId); keyIndex++) {
             KeyWindows secondary = windows.getWindows(streamId, keyIndex);
-            if (loadSecondaryKey(secondary, event) && secondary.loadEvent(event)) {
+            if (loadKey(secondary, event) && secondary.loadEvent(event)) {
                 addDelta(secondary, KeyWindows.KIND_EVENT, time);
             }
         }
     }
 
-    /** Corrects all keys of a stored event, at its own {@code time}, after an update of its mutable fields. */
-    void correctEvent(byte[] recordKey, long time, FieldValues before, FieldValues after) {
-        int streamId = RecordKeys.readStreamId(reader.wrap(recordKey));
-        PackedText.skip(reader);
-        correctedKey.keyOffset = reader.getOffset();
-        correctedKey.keyLength = reader.getRemaining();
-        AggregatedEvent previous = previousEventByStream[streamId].wrap(recordKey, 0, correctedKey, time, before);
-        AggregatedEvent event = eventByStream[streamId].wrap(recordKey, 0, correctedKey, time, after);
-        KeyWindows primary = windows.getWindows(streamId, 0);
-        if (primary.loadCorrection(previous, event)) {
-            input.clear();
-            primary.writeInput(
-                    KeyWindows.KIND_CORRECTION, recordKey, correctedKey.keyOffset, correctedKey.keyLength, time, input);
-            reader.wrap(input.getArray(), 0, input.getSize()).readVarInt();
-            windows.decodeInputKey(reader, correctedKey);
-            windows.applyInput(input.getArray(), 0, input.getSize(), correctedKey, progress.getLogTime());
-        }
-        for (int keyIndex = 1; keyIndex < windows.getKeyNameCount(streamId); keyIndex++) {
-            KeyWindows secondary = windows.getWindows(streamId, keyIndex);
-            if (loadSecondaryKey(secondary, event) && secondary.loadCorrection(previous, event)) {
-                addDelta(secondary, KeyWindows.KIND_CORRECTION, time);
+    /** Corrects all keys of a stored event, at its own time, after an update of its mutable fields. */
+    void correctEvent(byte[] recordKey, EventRecord record, FieldValues before, FieldValues after) {
+        int streamId = loadStoredKey(recordKey);
+        long time = record.time();
+        AggregatedEvent previous = previousEventByStream[streamId].wrap(recordKey, 0, storedKey, time, before);
+        AggregatedEvent event = eventByStream[streamId].wrap(recordKey, 0, storedKey, time, after);
+        for (int keyIndex = 0; keyIndex < windows.getKeyNameCount(streamId); keyIndex++) {
+            KeyWindows key = windows.getWindows(streamId, keyIndex);
+            if (key.loadCorrection(previous, event) && loadKey(key, event)) {
+                addInput(key, key.selectCorrectionKind(recordKey, record.offset()), time);
             }
         }
     }
 
-    private boolean loadSecondaryKey(KeyWindows secondary, AggregatedEvent event) {
-        secondaryKey.clear();
-        return secondary.tryWriteKey(event, secondaryKey);
+    /** Adds a stored event to the columns that {@code lacksEvent} selects. */
+    void backfillEvent(byte[] recordKey, long time, FieldValues values, Predicate<Coverage> lacksEvent) {
+        int streamId = loadStoredKey(recordKey);
+        AggregatedEvent event = eventByStream[streamId].wrap(recordKey, 0, storedKey, time, values);
+        for (KeyWindows key : windows.listWindows(streamId)) {
+            if (key.loadBackfill(event, lacksEvent) && loadKey(key, event)) {
+                addInput(key, KeyWindows.KIND_BACKFILL, time);
+            }
+        }
+    }
+
+    /** Finds the primary key in an event's record key, and returns the stream. */
+    private int loadStoredKey(byte[] recordKey) {
+        int streamId = RecordKeys.readStreamId(reader.wrap(recordKey));
+        PackedText.skip(reader);
+        storedKey.keyOffset = reader.getOffset();
+        storedKey.keyLength = reader.getRemaining();
+        return streamId;
+    }
+
+    /** Applies or queues an input with the loaded key and operands. */
+    private void addInput(KeyWindows key, int kind, long time) {
+        if (key.getDefinition().index() > 0) {
+            addDelta(key, kind, time);
+            return;
+        }
+        input.clear();
+        key.writeInput(kind, keyValue.getArray(), 0, keyValue.getSize(), time, input);
+        reader.wrap(input.getArray(), 0, input.getSize()).readVarInt();
+        windows.decodeInputKey(reader, inputKey);
+        windows.applyInput(input.getArray(), 0, input.getSize(), inputKey, progress.getLogTime());
+    }
+
+    private boolean loadKey(KeyWindows key, AggregatedEvent event) {
+        keyValue.clear();
+        return key.tryWriteKey(event, keyValue);
     }
 
     /** An event that has expired here still gets a delta, since the destination's log time may be earlier. */
     private void addDelta(KeyWindows secondary, int kind, long time) {
         input.clear();
-        secondary.writeInput(kind, secondaryKey.getArray(), 0, secondaryKey.getSize(), time, input);
-        int destination = outbox.findDestination(secondaryKey.getArray(), 0, secondaryKey.getSize());
+        secondary.writeInput(kind, keyValue.getArray(), 0, keyValue.getSize(), time, input);
+        int destination = outbox.findDestination(keyValue.getArray(), 0, keyValue.getSize());
         outbox.addDelta(destination, progress.getOffset(), input);
     }
 }

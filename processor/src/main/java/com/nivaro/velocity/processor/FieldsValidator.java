@@ -25,7 +25,9 @@ final class FieldsValidator {
         this.noun = noun;
         this.fields = fields.toArray(FieldDefinition[]::new);
         keyFlags = new boolean[fields.size()];
-        keys.forEach(key -> key.fields().forEach(field -> keyFlags[field.id()] = true));
+        keys.stream()
+                .filter(KeyDefinition::limitsValues)
+                .forEach(key -> key.fields().forEach(field -> keyFlags[field.id()] = true));
         primaryKeyId = keys.isEmpty() ? NO_FIELD : keys.getFirst().field().id();
     }
 

@@ -7,15 +7,15 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 /** Makes the delivery of deltas exactly-once: it remembers the last delta that was applied from each source. */
 final class Inbox {
     private final int partition;
-    private final long schemaVersion;
+
     private final PartitionWindows windows;
     private final long[] sequenceBySource;
     private final long[] offsetBySource;
     private final DeltaBatch header = new DeltaBatch();
 
-    Inbox(int partition, int partitionCount, long schemaVersion, PartitionWindows windows) {
+    Inbox(int partition, int partitionCount, PartitionWindows windows) {
         this.partition = partition;
-        this.schemaVersion = schemaVersion;
+
         this.windows = windows;
         sequenceBySource = new long[partitionCount];
         offsetBySource = new long[partitionCount];
@@ -33,9 +33,10 @@ final class Inbox {
     void writeDeliverCommand(ByteReader batch, ByteWriter entry) {
         int batchOffset = batch.getOffset();
         header.readHeader(batch);
+        long schemaVersion = windows.getSchema().getVersion();
         if (header.source >= sequenceBySource.length
                 || header.destination != partition
-                || header.schemaVersion != schemaVersion) {
+                || header.schemaVersion > schemaVersion) {
             throw new MalformedDataException(
                     "partition=%d with schema version=%d received deltas from source=%d for destination=%d with version=%d"
                             .formatted(

@@ -7,16 +7,21 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import java.util.BitSet;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
- * The aggregates of one key name, and the format of its window inputs.
+ * The aggregates of one key name in one version of the schema, and the format of its window inputs.
  *
  * <p>A window input has the same bytes in the outbox, in a delta batch and in a checkpoint: {@code var} length, {@code
- * var} stream, {@code var} (key index × 4 + kind), a {@code text} for each field of the key, and the content of its kind.
+ * var} stream, {@code var} (layout × 8 + kind), a {@code text} for each field of the key, and the content of its kind. A
+ * layout numbers a key and its columns within the stream, so an input stays readable after the schema has changed.
  */
 final class KeyWindows implements AutoCloseable {
-    static final int INPUT_KIND_BITS = 2;
+    static final int INPUT_KIND_BITS = 3;
 
     /** {@code var} time and the {@link Operands} of a new event. */
     static final int KIND_EVENT = 0;
@@ -27,10 +32,23 @@ final class KeyWindows implements AutoCloseable {
     /** Only in a checkpoint: {@code var} table index and entries; see {@link WindowSnapshots}. */
     static final int KIND_SNAPSHOT = 2;
 
+    /** The sized bit set of the only columns that take a stored event, then the content of {@link #KIND_EVENT}. */
+    static final int KIND_BACKFILL = 3;
+
+    /** The sized bit set of the columns that lack an event, then the content of {@link #KIND_CORRECTION}. */
+    static final int KIND_PARTIAL_CORRECTION = 4;
+
+    /** Only a delta, with empty key fields: {@code var} source, and a {@code signed} time for each {@link Coverage}. */
+    static final int KIND_COVERAGE = 5;
+
+    private static final BitSet NO_COLUMNS = new BitSet();
+
     /** The highest time that a window store accepts. */
     private static final long MAX_TIME = (1L << 47) - 1;
 
     private final KeyDefinition key;
+    private final int layoutId;
+    private final int sourceCount;
     private final int[] keyFieldIds;
     private final ColumnStore columns;
     private final AggregateResults results;
@@ -38,15 +56,16 @@ final class KeyWindows implements AutoCloseable {
     private final Operands operands;
     private final Operands previousOperands;
 
-    KeyWindows(KeyDefinition key, long hashSeed) {
+    /** The bit set of the input that is being written or applied. */
+    private BitSet markedColumns = NO_COLUMNS;
+
+    KeyWindows(KeyDefinition key, int layoutId, ColumnStore columns, int sourceCount) {
         this.key = key;
+        this.layoutId = layoutId;
+        this.columns = columns;
+        this.sourceCount = sourceCount;
         keyFieldIds = key.fields().stream().mapToInt(FieldDefinition::id).toArray();
-        columns = new ColumnStore(
-                key.aggregates().stream()
-                        .flatMap(aggregate -> Column.listColumns(aggregate).stream())
-                        .toList(),
-                hashSeed);
-        results = new AggregateResults(key.aggregates(), columns);
+        results = new AggregateResults(key, columns);
         readsMutableField = columns.getColumns().stream().anyMatch(Column::readsMutableField);
         operands = new Operands(columns.getColumns());
         previousOperands = new Operands(columns.getColumns());
@@ -57,6 +76,16 @@ final class KeyWindows implements AutoCloseable {
             throw new MalformedDataException("time=%d is outside 0 to %d".formatted(time, MAX_TIME));
         }
         return time;
+    }
+
+    static List<Column> listColumns(KeyDefinition key) {
+        return key.aggregates().stream()
+                .flatMap(aggregate -> Column.listColumns(aggregate).stream())
+                .toList();
+    }
+
+    int getLayoutId() {
+        return layoutId;
     }
 
     KeyDefinition getDefinition() {
@@ -74,10 +103,10 @@ final class KeyWindows implements AutoCloseable {
         }
     }
 
-    /** Writes the event's value of this key, or returns false if a field of the key is absent. */
+    /** Writes the event's value of this key, or returns false if a field of the key is absent or cannot be a key. */
     boolean tryWriteKey(AggregatedEvent event, ByteWriter writer) {
         for (int fieldId : keyFieldIds) {
-            if (!event.isPresent(fieldId)) {
+            if (!event.isPresent(fieldId) || !(key.limitsValues() || event.isValidKey(fieldId))) {
                 return false;
             }
             event.writeText(fieldId, writer);
@@ -101,18 +130,46 @@ final class KeyWindows implements AutoCloseable {
         return columns.needsCorrection(previousOperands, operands);
     }
 
+    /** Like {@link #loadEvent}, for the added columns that {@code lacksEvent} selects. */
+    boolean loadBackfill(AggregatedEvent event, Predicate<Coverage> lacksEvent) {
+        markedColumns = columns.selectColumns(lacksEvent);
+        if (markedColumns.isEmpty()) {
+            return false;
+        }
+        operands.loadEvent(event);
+        return markedColumns.stream().anyMatch(operands::isInColumn);
+    }
+
+    /** Returns the kind of input for the loaded correction of a stored event, which some added columns may lack. */
+    int selectCorrectionKind(byte[] recordKey, long eventOffset) {
+        markedColumns = columns.selectColumns(coverage -> !coverage.includesEvent(recordKey, eventOffset));
+        return markedColumns.isEmpty() ? KIND_CORRECTION : KIND_PARTIAL_CORRECTION;
+    }
+
+    /** Writes what each added column lacks of the events of partition {@code source}, which is this one. */
+    void writeCoverageInput(int source, ByteWriter writer) {
+        int prefixOffset = beginInput(KIND_COVERAGE, writer);
+        writer.writeBytes(new byte[keyFieldIds.length]).writeVarLong(source);
+        columns.listCoverages().forEach(coverage -> writer.writeSignedVarLong(coverage.getOwnMissingTime()));
+        SizePrefix.endContent(writer, prefixOffset);
+    }
+
     /** Starts an input, and returns the offset to pass to {@link SizePrefix#endContent}. Its key follows. */
     int beginInput(int kind, ByteWriter writer) {
         int prefixOffset = SizePrefix.beginContent(writer);
-        writer.writeVarLong(key.streamId()).writeVarLong((long) key.index() << INPUT_KIND_BITS | kind);
+        writer.writeVarLong(key.streamId()).writeVarLong((long) layoutId << INPUT_KIND_BITS | kind);
         return prefixOffset;
     }
 
     /** Writes an event or a correction with the loaded operands. */
     void writeInput(int kind, byte[] array, int keyOffset, int keyLength, long time, ByteWriter writer) {
         int prefixOffset = beginInput(kind, writer);
-        writer.writeBytes(array, keyOffset, keyLength).writeVarLong(time);
-        if (kind == KIND_CORRECTION) {
+        writer.writeBytes(array, keyOffset, keyLength);
+        if (kind >= KIND_BACKFILL) {
+            writer.writeSizedBytes(markedColumns.toByteArray());
+        }
+        writer.writeVarLong(time);
+        if (isCorrection(kind)) {
             previousOperands.write(writer);
         }
         operands.write(writer);
@@ -130,11 +187,20 @@ final class KeyWindows implements AutoCloseable {
             columns.restoreEntries(operation, content, logTime);
             return logTime;
         }
+        if (operation.inputKind == KIND_COVERAGE) {
+            int source = readSource(content);
+            columns.listCoverages()
+                    .forEach(coverage -> coverage.recordMissingTime(source, content.readSignedVarLong()));
+            return logTime;
+        }
         long time = readContent(operation.inputKind, content);
         if (operation.inputKind == KIND_EVENT) {
             addLoadedEvent(operation, content.getArray(), time, logTime, false);
+        } else if (operation.inputKind == KIND_BACKFILL) {
+            columns.backfillEvent(operation, content.getArray(), time, operands, markedColumns, logTime);
         } else {
-            columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, logTime);
+            BitSet skipped = operation.inputKind == KIND_CORRECTION ? NO_COLUMNS : markedColumns;
+            columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, skipped, logTime);
         }
         return columns.getExpiryTime(time, logTime);
     }
@@ -150,7 +216,16 @@ final class KeyWindows implements AutoCloseable {
                 throw new MalformedDataException("invalid delta with keyBytes=%d".formatted(keyBytes));
             }
         }
-        readContent(kind, delta);
+        if (kind == KIND_COVERAGE) {
+            readSource(delta);
+            columns.listCoverages().forEach(_ -> delta.readSignedVarLong());
+        } else {
+            readContent(kind, delta);
+        }
+    }
+
+    List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
+        return results.listIncompleteAggregates(asOf);
     }
 
     void loadTotals(byte[] array, int keyOffset, int keyLength, long asOf) {
@@ -162,7 +237,7 @@ final class KeyWindows implements AutoCloseable {
         results.writeValues(answer);
     }
 
-    /** Returns the loaded totals by aggregate name, without those that are null or exceed 64 bits. */
+    /** Returns the loaded totals by aggregate name, without those that are null, are incomplete or exceed 64 bits. */
     Map<String, Object> getTotalsByName() {
         return results.getValuesByName();
     }
@@ -174,11 +249,26 @@ final class KeyWindows implements AutoCloseable {
 
     /** Loads the operands of an event or a correction, and returns its time. */
     private long readContent(int kind, ByteReader content) {
+        if (kind >= KIND_BACKFILL) {
+            markedColumns = BitSet.valueOf(content.readSizedBytes());
+        }
         long time = requireValidTime(content.readVarLong());
-        if (kind == KIND_CORRECTION) {
+        if (isCorrection(kind)) {
             previousOperands.read(content);
         }
         operands.read(content);
         return time;
+    }
+
+    private int readSource(ByteReader content) {
+        int source = content.readVarInt();
+        if (source >= sourceCount) {
+            throw new MalformedDataException("coverage input has source=%d of %d".formatted(source, sourceCount));
+        }
+        return source;
+    }
+
+    private static boolean isCorrection(int kind) {
+        return kind == KIND_CORRECTION || kind == KIND_PARTIAL_CORRECTION;
     }
 }

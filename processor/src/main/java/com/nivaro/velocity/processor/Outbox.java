@@ -27,6 +27,14 @@ final class Outbox {
         batch.schemaVersion = schemaVersion;
     }
 
+    int getPartition() {
+        return batch.source;
+    }
+
+    void setSchemaVersion(long schemaVersion) {
+        batch.schemaVersion = schemaVersion;
+    }
+
     long getLastSequence(int destination) {
         return lastSequences[destination];
     }
@@ -48,6 +56,12 @@ final class Outbox {
         queues[destination].addDelta(sourceOffset, input.getArray(), 0, input.getSize());
         copySequences(destination);
         sizeBytes += input.getSize();
+    }
+
+    void broadcastDelta(long sourceOffset, ByteWriter input) {
+        for (int destination = 0; destination < queues.length; destination++) {
+            addDelta(destination, sourceOffset, input);
+        }
     }
 
     long writeBatch(int destination, long afterSequence, int maxBytes, ByteWriter writer) {

@@ -2,13 +2,18 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import java.util.Arrays;
 
 /** Numbers the outcomes of each stream from 0 without gaps, so that point lookups suffice to list them in order. */
 final class OutcomeFeed {
-    private final long[] countByStream;
+    private long[] countByStream;
 
     OutcomeFeed(int streamCount) {
         countByStream = new long[streamCount];
+    }
+
+    void setStreamCount(int streamCount) {
+        countByStream = Arrays.copyOf(countByStream, streamCount);
     }
 
     /** Returns the record key for the next outcome of a stream. */

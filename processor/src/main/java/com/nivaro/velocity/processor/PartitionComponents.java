@@ -18,8 +18,8 @@ record PartitionComponents(
 
     static PartitionComponents createEmpty(Schema schema, int partition, int partitionCount, long hashSeed) {
         StateDigest digest = new StateDigest(partition);
-        WindowInputLog inputLog = new WindowInputLog(schema.getVersion());
-        PartitionWindows windows = new PartitionWindows(schema, hashSeed, inputLog, digest);
+        WindowInputLog inputLog = new WindowInputLog();
+        PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog, digest);
         return new PartitionComponents(
                 new ApplyProgress(),
                 digest,
@@ -27,10 +27,21 @@ record PartitionComponents(
                 windows,
                 inputLog,
                 new Outbox(partition, partitionCount, schema.getVersion()),
-                new Inbox(partition, partitionCount, schema.getVersion(), windows),
+                new Inbox(partition, partitionCount, windows),
                 new OutcomeFeed(schema.getStreams().size()),
                 new KeyStateUpdates(),
                 new RestoreGuard());
+    }
+
+    Schema getSchema() {
+        return windows.getSchema();
+    }
+
+    /** Gives every component the shape of the next version of the schema. */
+    void changeSchema(Schema next) {
+        windows.changeSchema(next);
+        outbox.setSchemaVersion(next.getVersion());
+        feed.setStreamCount(next.getStreams().size());
     }
 
     @Override

@@ -20,23 +20,21 @@ import org.jspecify.annotations.Nullable;
 public final class PartitionState implements AutoCloseable {
     private final PartitionComponents components;
     private final CheckpointMetadata metadata;
-    private final RequestValidator validator;
-    private final ReadRequests reads;
     private final EntryApplier applier;
+    private RequestValidator validator;
+    private ReadRequests reads;
 
     /**
      * Creates an empty state, or restores a checkpoint; its window chunks must then be replayed before any other call.
      *
+     * @param schema any version of the cluster's schema; the checkpoint or the log determines the partition's version
      * @param hashSeed seeds the in-memory hash tables; it may differ between replicas and restarts
      * @throws IllegalStateException if the checkpoint belongs to another partition, partition count or schema
      */
     public PartitionState(
             Schema schema, int partition, int partitionCount, long hashSeed, byte @Nullable [] checkpointMetadata) {
-        components = PartitionComponents.createEmpty(schema, partition, partitionCount, hashSeed);
-        metadata = new CheckpointMetadata(schema, partition, partitionCount);
-        validator = new RequestValidator(schema, partition, partitionCount, components);
-        reads = new ReadRequests(validator, components);
-        applier = new EntryApplier(schema, components);
+        components = PartitionComponents.createEmpty(schema.getFirstVersion(), partition, partitionCount, hashSeed);
+        metadata = new CheckpointMetadata(partition, partitionCount);
         if (checkpointMetadata != null) {
             try {
                 metadata.restoreState(checkpointMetadata, components);
@@ -45,11 +43,14 @@ public final class PartitionState implements AutoCloseable {
                 throw exception;
             }
         }
+        validator = new RequestValidator(partition, partitionCount, components);
+        reads = new ReadRequests(validator, components);
+        applier = new EntryApplier(components);
     }
 
     /** Restores the window inputs of one chunk of the restored checkpoint or of an earlier one. */
     public void replayWindowChunk(byte[] chunk) {
-        applier.replayInputs(components.inputLog().openChunk(chunk));
+        applier.replayInputs(WindowInputLog.openChunk(chunk));
     }
 
     /**
@@ -88,7 +89,32 @@ public final class PartitionState implements AutoCloseable {
 
     /** Applies the committed entry that fills {@code payload} from {@code offset}. Each command takes one offset. */
     public void applyEntry(long epoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
+        long schemaVersion = getSchema().getVersion();
         applier.applyEntry(epoch, payload, offset, sink);
+        if (getSchema().getVersion() != schemaVersion) {
+            validator = new RequestValidator(metadata.partition(), metadata.partitionCount(), components);
+            reads = new ReadRequests(validator, components);
+        }
+    }
+
+    public Schema getSchema() {
+        return components.getSchema();
+    }
+
+    /**
+     * Writes a command that moves the partition from the version before {@code schema} to it. A write that was prepared
+     * before the command is applied must not follow it in the log.
+     */
+    public void writeSchemaCommand(Schema schema, ByteWriter entry) {
+        SchemaApplier.writeSchemaCommand(schema, entry);
+    }
+
+    /**
+     * Returns the next step of a running backfill, or null. It must scan a checkpoint that includes the last schema
+     * command, and be logged before the next one.
+     */
+    public @Nullable BackfillBatch findBackfillBatch() {
+        return BackfillBatch.findNextBatch(components.windows(), getLogTime());
     }
 
     /** Returns the epoch of the last applied command. */
@@ -113,7 +139,7 @@ public final class PartitionState implements AutoCloseable {
 
     /** Returns whether events expire, so that log time and checkpoints must advance without traffic too. */
     public boolean hasRetention() {
-        return metadata.schema().hasRetention();
+        return getSchema().hasRetention();
     }
 
     /** Returns the sequence number of the last delta for {@code destination}. */
@@ -187,7 +213,7 @@ public final class PartitionState implements AutoCloseable {
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
-                EventExpiry.create(metadata.schema(), getLogTime()));
+                EventExpiry.create(getSchema(), getLogTime()));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */

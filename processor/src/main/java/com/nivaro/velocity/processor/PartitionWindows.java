@@ -1,35 +1,114 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
-/** The windows of every key name in a partition, and their inputs since the last checkpoint. */
+/** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
 final class PartitionWindows implements AutoCloseable {
-    private final KeyWindows[] windows;
-    /** The index in {@link #windows} of each stream's primary key, then the length of that array. */
-    private final int[] firstIndexByStream;
-
+    private final int partitionCount;
+    private final long hashSeed;
     private final WindowInputLog inputLog;
     private final StateDigest digest;
-    private final WindowSnapshots snapshots;
     private final ByteReader content = new ByteReader();
+    private final List<EventStatistics> statisticsByStream = new ArrayList<>();
 
-    PartitionWindows(Schema schema, long hashSeed, WindowInputLog inputLog, StateDigest digest) {
+    /** By stream and layout id: the latest version that has the layout. */
+    private final List<List<KeyWindows>> layoutsByStream = new ArrayList<>();
+
+    private Schema schema;
+
+    /** Those of the current schema by stream and key index, then those of layouts that only inputs still use. */
+    private KeyWindows[] windows = {};
+
+    /** The index in {@link #windows} of each stream's primary key, then the number of current key names. */
+    private int[] firstIndexByStream = {0};
+
+    /** By stream and layout id, an index in {@link #windows}. */
+    private int[][] indexByLayout = {};
+
+    private KeyWindows[] currentWindows = {};
+    private WindowSnapshots snapshots;
+
+    PartitionWindows(Schema schema, int partitionCount, long hashSeed, WindowInputLog inputLog, StateDigest digest) {
+        this.schema = schema;
+        this.partitionCount = partitionCount;
+        this.hashSeed = hashSeed;
         this.inputLog = inputLog;
         this.digest = digest;
-        firstIndexByStream = new int[schema.getStreams().size() + 1];
+        snapshots = new WindowSnapshots(List.of(), inputLog);
+        changeSchema(schema);
+    }
+
+    Schema getSchema() {
+        return schema;
+    }
+
+    /** Moves to the next version. It invalidates every {@link WindowOperation}. */
+    void changeSchema(Schema next) {
         List<KeyWindows> allWindows = new ArrayList<>();
-        for (StreamDefinition stream : schema.getStreams()) {
-            stream.keys().forEach(key -> allWindows.add(new KeyWindows(key, hashSeed)));
-            firstIndexByStream[stream.id() + 1] = allWindows.size();
+        int[] firstIndexes = new int[next.getStreams().size() + 1];
+        for (StreamDefinition stream : next.getStreams()) {
+            boolean isNew = stream.id() == layoutsByStream.size();
+            if (isNew) {
+                layoutsByStream.add(new ArrayList<>());
+                statisticsByStream.add(new EventStatistics());
+            }
+            stream.keys().forEach(key -> allWindows.add(createWindows(key, isNew)));
+            firstIndexes[stream.id() + 1] = allWindows.size();
         }
-        windows = allWindows.toArray(KeyWindows[]::new);
-        snapshots = new WindowSnapshots(allWindows, inputLog);
+        schema = next;
+        firstIndexByStream = firstIndexes;
+        currentWindows = allWindows.toArray(KeyWindows[]::new);
+        snapshots = new WindowSnapshots(List.of(currentWindows), inputLog);
+        List<KeyWindows> withEarlierLayouts = Stream.concat(
+                        allWindows.stream(), layoutsByStream.stream().flatMap(List::stream))
+                .distinct()
+                .toList();
+        windows = withEarlierLayouts.toArray(KeyWindows[]::new);
+        indexByLayout = layoutsByStream.stream()
+                .map(layouts ->
+                        layouts.stream().mapToInt(withEarlierLayouts::indexOf).toArray())
+                .toArray(int[][]::new);
+    }
+
+    EventStatistics getStatistics(int streamId) {
+        return statisticsByStream.get(streamId);
+    }
+
+    /** Returns the current windows of a stream, by key index. */
+    List<KeyWindows> listWindows(int streamId) {
+        return Arrays.asList(windows).subList(firstIndexByStream[streamId], firstIndexByStream[streamId + 1]);
+    }
+
+    List<Coverage> listCoverages(int streamId) {
+        return listWindows(streamId).stream()
+                .flatMap(key -> key.getColumns().listCoverages().stream())
+                .toList();
+    }
+
+    List<Coverage> listCoverages() {
+        return Arrays.stream(currentWindows)
+                .flatMap(key -> key.getColumns().listCoverages().stream())
+                .toList();
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        statisticsByStream.forEach(statistics -> statistics.writeCheckpoint(metadata));
+        listCoverages().forEach(coverage -> coverage.writeCheckpoint(metadata));
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        statisticsByStream.forEach(statistics -> statistics.restoreCheckpoint(metadata));
+        listCoverages().forEach(coverage -> coverage.restoreCheckpoint(metadata));
     }
 
     KeyWindows getWindows(int windowsIndex) {
@@ -104,7 +183,7 @@ final class PartitionWindows implements AutoCloseable {
 
     boolean sweep(long logTime) {
         boolean isBehind = snapshots.writeSlice(logTime);
-        for (KeyWindows keyWindows : windows) {
+        for (KeyWindows keyWindows : currentWindows) {
             isBehind |= keyWindows.getColumns().getStore().sweep(logTime);
         }
         return isBehind;
@@ -112,7 +191,7 @@ final class PartitionWindows implements AutoCloseable {
 
     long getKeyCount() {
         long keyCount = 0;
-        for (KeyWindows keyWindows : windows) {
+        for (KeyWindows keyWindows : currentWindows) {
             keyCount += keyWindows.getColumns().getStore().getKeyCount();
         }
         return keyCount;
@@ -120,7 +199,7 @@ final class PartitionWindows implements AutoCloseable {
 
     long getAllocatedBytes() {
         long allocatedBytes = 0;
-        for (KeyWindows keyWindows : windows) {
+        for (KeyWindows keyWindows : currentWindows) {
             allocatedBytes += keyWindows.getColumns().getStore().getAllocatedBytes();
         }
         return allocatedBytes;
@@ -128,20 +207,43 @@ final class PartitionWindows implements AutoCloseable {
 
     @Override
     public void close() {
-        for (KeyWindows keyWindows : windows) {
+        for (KeyWindows keyWindows : currentWindows) {
             keyWindows.close();
         }
     }
 
+    /** Only the columns that a stream begins with have all its events, so only those can use the shared store. */
+    private KeyWindows createWindows(KeyDefinition key, boolean isNewStream) {
+        List<KeyWindows> layouts = layoutsByStream.get(key.streamId());
+        int sourceCount = key.index() == 0 ? 1 : partitionCount;
+        List<Column> required = KeyWindows.listColumns(key);
+        KeyWindows previous = isNewStream || key.index() >= getKeyNameCount(key.streamId())
+                ? null
+                : getWindows(key.streamId(), key.index());
+        ColumnStore columns;
+        if (isNewStream) {
+            columns = ColumnStore.createEmpty(required, hashSeed);
+        } else {
+            ColumnStore base = previous == null ? ColumnStore.createEmpty(List.of(), hashSeed) : previous.getColumns();
+            columns = base.createSuccessor(required, sourceCount);
+        }
+        if (previous != null && previous.getColumns().getColumns().equals(columns.getColumns())) {
+            layouts.set(previous.getLayoutId(), new KeyWindows(key, previous.getLayoutId(), columns, sourceCount));
+            return layouts.get(previous.getLayoutId());
+        }
+        layouts.add(new KeyWindows(key, layouts.size(), columns, sourceCount));
+        return layouts.getLast();
+    }
+
     private int findWindowsIndex(int streamId, int keyHeader) {
-        int keyIndex = keyHeader >>> KeyWindows.INPUT_KIND_BITS;
-        if (streamId >= firstIndexByStream.length - 1
-                || keyIndex >= getKeyNameCount(streamId)
-                || getInputKind(keyHeader) > KeyWindows.KIND_SNAPSHOT) {
+        int layoutId = keyHeader >>> KeyWindows.INPUT_KIND_BITS;
+        if (streamId >= indexByLayout.length
+                || layoutId >= indexByLayout[streamId].length
+                || getInputKind(keyHeader) > KeyWindows.KIND_COVERAGE) {
             throw new MalformedDataException(
                     "window input has unknown stream=%d or key header=%d".formatted(streamId, keyHeader));
         }
-        return getWindowsIndex(streamId, keyIndex);
+        return indexByLayout[streamId][layoutId];
     }
 
     private static int getInputKind(int keyHeader) {

@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * The second step of a decision on an event or a key. Its command carries the event and the key's state, so that no
  * replica reads its disk to apply it.
  */
-record PreparedDecision(StreamDefinition stream, DecisionBody body, ApplyProgress progress) implements PreparedWrite {
+record PreparedDecision(
+        StreamDefinition stream, DecisionBody body, ApplyProgress progress, DecisionAvailability availability)
+        implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
         List<byte[]> keys = new ArrayList<>();
@@ -34,6 +36,9 @@ record PreparedDecision(StreamDefinition stream, DecisionBody body, ApplyProgres
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         byte[] outcome = stored[0];
         if (outcome == null) {
+            if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
+                return;
+            }
             int prefixOffset = CommandType.DECIDE.beginCommand(entry);
             entry.writeSizedBytes(body.array());
             KeyStateUpdates.writeSnapshot(stream, progress, stored, entry);

@@ -5,7 +5,8 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /** An event with a decision. The event's record holds the outcome, so its identity deduplicates both. */
-record PreparedGuardedAppend(PreparedAppend append, DecisionBody body, ApplyProgress progress)
+record PreparedGuardedAppend(
+        PreparedAppend append, DecisionBody body, ApplyProgress progress, DecisionAvailability availability)
         implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
@@ -22,6 +23,9 @@ record PreparedGuardedAppend(PreparedAppend append, DecisionBody body, ApplyProg
         EventRecord original = EventRecord.findRetained(append.stream(), stored[0], timeMillis);
         if (original != null) {
             writeRepetition(original, entry);
+            return;
+        }
+        if (availability.tryWriteRefusal(append.stream(), body.decisionId(), timeMillis, entry)) {
             return;
         }
         String violation = append.findViolation(body.decisionId(), timeMillis);

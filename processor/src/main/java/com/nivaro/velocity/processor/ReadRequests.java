@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Validates the read requests of {@code docs/protocol.md} and writes their answers. */
+/** Validates the read requests of {@code docs/protocol.md} and writes their answers, with the schema at that later time. */
 final class ReadRequests {
     private static final int FLAG_LIST_SOURCES = 1;
     private static final byte[][] NO_RECORD_KEYS = {};
@@ -38,6 +38,7 @@ final class ReadRequests {
             case READ_BINDING -> prepareBindingRead(body);
             case READ_OUTCOME -> prepareOutcomeRead(body);
             case READ_OUTCOME_FEED -> prepareFeedRead(body);
+            case READ_SCHEMA_PROGRESS -> new SchemaProgressRead(components.windows());
             default -> throw new MalformedDataException("frame type %s is not a read".formatted(type));
         };
         body.requireEnd();
@@ -51,23 +52,30 @@ final class ReadRequests {
             throw new VelocityException(
                     ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%d".formatted(stream.name(), keyIndex));
         }
+        if (stream.keys().get(keyIndex).isDropped()) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_KEY_NAME,
+                    "key %s has been dropped from stream %s"
+                            .formatted(stream.keys().get(keyIndex).name(), stream.name()));
+        }
         boolean listsSources = RequestValidator.readFlag(body, FLAG_LIST_SOURCES) && keyIndex > 0;
         int keyOffset = validator.validateLocalKey(body, stream.keys().get(keyIndex));
         byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
         return new AggregatesRead(
-                components.windows().getWindows(stream.id(), keyIndex), key, listsSources ? components.inbox() : null);
+                components.windows(), stream.id(), keyIndex, key, listsSources ? components.inbox() : null);
     }
 
     private PreparedRead prepareEventRead(ByteReader body) {
         StreamDefinition stream = validator.readStream(body);
-        return new EventRead(stream, validator.readEventKey(body, stream));
+        return new EventRead(components, stream.id(), validator.readEventKey(body, stream));
     }
 
     private PreparedRead prepareStateRead(ByteReader body) {
         StreamDefinition stream = validator.readStream(body);
         int keyOffset = validator.validateLocalKey(body, stream.getPrimaryKey());
         return new StateRead(
-                stream,
+                components,
+                stream.id(),
                 RecordKeys.createStateKey(stream.id(), body.getArray(), keyOffset, body.getOffset() - keyOffset));
     }
 
@@ -103,7 +111,11 @@ final class ReadRequests {
 
     /** Lists the delivered offsets of {@code sources} unless it is null. */
     private record AggregatesRead(
-            KeyWindows windows, byte[] key, @Nullable Inbox sources) implements PreparedRead {
+            PartitionWindows allWindows,
+            int streamId,
+            int keyIndex,
+            byte[] key,
+            @Nullable Inbox sources) implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return NO_RECORD_KEYS;
@@ -111,11 +123,12 @@ final class ReadRequests {
 
         @Override
         public boolean isSecondaryKey() {
-            return windows.getDefinition().index() > 0;
+            return keyIndex > 0;
         }
 
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            KeyWindows windows = allWindows.getWindows(streamId, keyIndex);
             windows.loadTotals(key, 0, key.length, asOf);
             windows.writeTotals(answer);
             if (sources == null) {
@@ -152,9 +165,10 @@ final class ReadRequests {
         }
     }
 
-    private record EventRead(StreamDefinition stream, byte[] key) implements SingleRecordRead {
+    private record EventRead(PartitionComponents components, int streamId, byte[] key) implements SingleRecordRead {
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            StreamDefinition stream = components.getSchema().getStreams().get(streamId);
             EventRecord event = EventRecord.findRetained(stream, stored[0], asOf);
             if (event == null || event.isRejected()) {
                 answer.writeBoolean(false);
@@ -180,10 +194,11 @@ final class ReadRequests {
         }
     }
 
-    private record StateRead(StreamDefinition stream, byte[] key) implements SingleRecordRead {
+    private record StateRead(PartitionComponents components, int streamId, byte[] key) implements SingleRecordRead {
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
-            KeyStateRecord.decodeValue(stream, stored[0]).writeMutableFields(answer);
+            KeyStateRecord.decodeValue(components.getSchema().getStreams().get(streamId), stored[0])
+                    .writeMutableFields(answer);
         }
     }
 

@@ -3,7 +3,6 @@ package com.nivaro.velocity.processor;
 import com.nivaro.velocity.processor.schema.DecisionDefinition;
 import com.nivaro.velocity.processor.schema.DecisionTarget;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -32,12 +31,14 @@ final class RequestValidator {
     private final int partition;
     private final int partitionCount;
     private final PartitionComponents components;
+    private final DecisionAvailability availability;
 
-    RequestValidator(Schema schema, int partition, int partitionCount, PartitionComponents components) {
+    RequestValidator(int partition, int partitionCount, PartitionComponents components) {
         this.components = components;
         this.partition = partition;
         this.partitionCount = partitionCount;
-        streams = schema.getStreams();
+        streams = components.getSchema().getStreams();
+        availability = new DecisionAvailability(components.windows());
         eventValidators = streams.stream().map(FieldsValidator::forEvents).toList();
         parameterValidators = streams.stream()
                 .map(stream -> stream.decisions().stream()
@@ -120,7 +121,7 @@ final class RequestValidator {
                 time,
                 Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()),
                 (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0);
-        return guard == null ? append : new PreparedGuardedAppend(append, guard, components.progress());
+        return guard == null ? append : new PreparedGuardedAppend(append, guard, components.progress(), availability);
     }
 
     /** Reads an event's id and primary key, and returns its record key. */
@@ -141,7 +142,7 @@ final class RequestValidator {
     PreparedWrite prepareDecision(ByteReader reader) {
         DecisionBody body = readDecisionBody(reader);
         requireLocal(findTargetPartition(body), "key");
-        return new PreparedDecision(streams.get(body.streamId()), body, components.progress());
+        return new PreparedDecision(streams.get(body.streamId()), body, components.progress(), availability);
     }
 
     /** Both steps of a decision validate all of it, so an invalid request binds no idempotency key. */

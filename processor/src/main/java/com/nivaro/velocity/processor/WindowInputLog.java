@@ -6,31 +6,25 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Collects the window inputs between two checkpoints. A chunk is a {@code u8} format version, the {@code var} schema
- * version, and inputs in the format of {@link KeyWindows}.
+ * Collects the window inputs between two checkpoints. A chunk is a {@code u8} format version and inputs in the format of {@link KeyWindows}.
  */
 final class WindowInputLog {
-    private static final int VERSION = 1;
+    private static final int VERSION = 2;
     /** Below the size from which ZGC allocates on its shared medium pages. */
     private static final int CHUNK_BYTES = 128 * 1024;
 
-    private final long schemaVersion;
     private final ByteWriter openChunk = new ByteWriter();
     private List<byte[]> chunks = new ArrayList<>();
     private long inputBytes;
     private long totalBytes;
     private long expiryTime;
 
-    WindowInputLog(long schemaVersion) {
-        this.schemaVersion = schemaVersion;
-    }
-
     void addInput(byte[] array, int offset, int length, long inputExpiryTime) {
         if (openChunk.getSize() + length > CHUNK_BYTES) {
             closeChunk();
         }
         if (openChunk.isEmpty()) {
-            openChunk.writeByte(VERSION).writeVarLong(schemaVersion);
+            openChunk.writeByte(VERSION);
         }
         openChunk.writeBytes(array, offset, length);
         inputBytes += length;
@@ -63,14 +57,8 @@ final class WindowInputLog {
     }
 
     /** Returns a reader of the inputs in {@code chunk}. */
-    ByteReader openChunk(byte[] chunk) {
-        ByteReader reader = FormatVersions.readVersion(new ByteReader(chunk), VERSION, "window chunk");
-        long chunkSchemaVersion = reader.readVarLong();
-        if (chunkSchemaVersion != schemaVersion) {
-            throw new IllegalStateException("window chunk has schema version=%d, but the partition has version=%d"
-                    .formatted(chunkSchemaVersion, schemaVersion));
-        }
-        return reader;
+    static ByteReader openChunk(byte[] chunk) {
+        return FormatVersions.readVersion(new ByteReader(chunk), VERSION, "window chunk");
     }
 
     private void closeChunk() {

@@ -46,7 +46,7 @@ final class AggregateBenchmark {
 
     /** A card's charges are 4 hours apart, and the last is {@code idleMillis} old. */
     private void measureMemory(KeyDefinition card, int chargeCount, long idleMillis) {
-        try (KeyWindows windows = new KeyWindows(card, 1)) {
+        try (KeyWindows windows = createWindows(card)) {
             Schema schema = Requests.loadSchema("fraud-rules.yaml");
             FieldValues values = new FieldValues(schema.getStreams().getFirst().fields());
             byte[] fields = Requests.writeText(
@@ -83,7 +83,7 @@ final class AggregateBenchmark {
         String text = "streams: {s: {fields: {k: string, v: int}, primary_key: k, aggregates: {k: {a: "
                 + "{function: %s, field: v, window: 30d}}}}}".formatted(function);
         Schema schema = Schema.parse(text, "benchmark");
-        try (KeyWindows windows = new KeyWindows(schema.getStreams().getFirst().getPrimaryKey(), 1)) {
+        try (KeyWindows windows = createWindows(schema.getStreams().getFirst().getPrimaryKey())) {
             loadKey(windows, "hot");
             long appendNanos = measureNanos(eventCount, index -> {
                 long offset = random.nextInt(10) == 0 ? random.nextLong(index + 1) : index;
@@ -161,5 +161,9 @@ final class AggregateBenchmark {
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         LongStream.range(0, callCount).forEach(call);
         return (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos) / callCount;
+    }
+
+    private static KeyWindows createWindows(KeyDefinition key) {
+        return new KeyWindows(key, 0, ColumnStore.createEmpty(KeyWindows.listColumns(key), 1), 1);
     }
 }

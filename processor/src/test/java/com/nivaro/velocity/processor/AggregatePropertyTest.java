@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor;
 
+import static com.nivaro.velocity.processor.RandomAggregates.KEY_FIELDS;
+import static com.nivaro.velocity.processor.RandomAggregates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.processor.AggregateModel.Filter;
-import com.nivaro.velocity.processor.AggregateModel.Window;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteReader;
@@ -11,9 +11,7 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Position;
 import java.time.Instant;
-import java.time.ZoneId;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -31,60 +29,14 @@ import net.jqwik.api.ShrinkingMode;
  * daylight-saving time, and compares every answer with {@link AggregateModel}.
  */
 class AggregatePropertyTest {
-    private static final long MINUTE = 60_000;
-    private static final List<List<String>> KEY_FIELDS =
-            List.of(List.of("card"), List.of("device"), List.of("card", "device"));
-    private static final List<Window> WINDOWS = List.of(
-            Window.createSliding(30 * MINUTE, 1),
-            Window.createSliding(300 * MINUTE, 1),
-            Window.createSliding(2000 * MINUTE, 1),
-            Window.createSliding(400 * MINUTE, 70 * MINUTE),
-            Window.createDay(ZoneId.of("America/New_York")),
-            new Window("window: lifetime", (_, _) -> true));
-    private static final List<Filter> IMMUTABLE_FILTERS = List.of(
-            new Filter("", _ -> true),
-            new Filter("", _ -> true),
-            new Filter("event.fee > 1", event -> event.get("fee") instanceof Long fee && fee > 1),
-            new Filter(
-                    "!has(event.country) || event.card == 'card1' || event.id.endsWith('7')",
-                    event -> !event.containsKey("country")
-                            || "card1".equals(event.get("card"))
-                            || String.valueOf(event.get("id")).endsWith("7")));
-    private static final Filter MUTABLE_FILTER =
-            new Filter("!event.declined", event -> Objects.equals(event.get("declined"), false));
-
     @Property(tries = 14, seed = "20270107", shrinking = ShrinkingMode.OFF)
     void matchesTheModel(@ForAll long seed) {
         new Scenario(seed).runScenario();
     }
 
-    private static String formatSchema(Object[] declarations) {
-        return """
-                streams:
-                  transactions:
-                    fields:
-                      card: string
-                      device: {type: string, optional: true}
-                      country: {type: string, optional: true}
-                      amount: int
-                      fee: {type: int, optional: true}
-                      online: {type: bool, default: true}
-                    mutable_fields:
-                      declined: {type: bool, default: false}
-                      score: {type: int, optional: true}
-                    primary_key: card
-                    composite_keys: {card_device: [card, device]}
-                    aggregates: {card: {%s}, device: {%s}, card_device: {%s}}
-                    decisions:
-                      review:
-                        target: event
-                        parameters: {declined: bool, score: int}
-                        update: {declined: params.declined, score: params.score}
-                """.formatted(declarations);
-    }
-
     private static final class Scenario {
         private final Random random;
+        private final RandomAggregates choices;
         private final List<List<AggregateModel>> modelsByKey;
         private final Requests requests;
         private final TestReplica replica;
@@ -93,8 +45,9 @@ class AggregatePropertyTest {
 
         Scenario(long seed) {
             random = new Random(seed);
+            choices = new RandomAggregates(random);
             modelsByKey = KEY_FIELDS.stream()
-                    .map(_ -> Stream.generate(this::drawAggregate)
+                    .map(_ -> Stream.generate(choices::drawAggregate)
                             .limit(1 + random.nextInt(random.nextBoolean() ? 3 : 30))
                             .toList())
                     .toList();
@@ -104,7 +57,7 @@ class AggregatePropertyTest {
                                     "a%d: %s".formatted(index, models.get(index).toYaml()))
                             .collect(Collectors.joining(", ")))
                     .toArray();
-            requests = new Requests(Schema.parse(formatSchema(declarations), "model.yaml"), 0);
+            requests = new Requests(Schema.parse(RandomAggregates.formatSchema(declarations), "model.yaml"), 0);
             replica = new TestReplica(requests.schema(), 0, 1, seed);
         }
 
@@ -116,9 +69,9 @@ class AggregatePropertyTest {
                         case 0, 1 -> replica.advanceCheckpoint();
                         case 2, 3, 4 -> replica.getState().sweep();
                         case 5 -> restartRarely();
-                        case 6 -> updateEvent(pick(events), step);
+                        case 6 -> updateEvent(choices.pick(events), step);
                         case 7, 10 -> updateEvent(events.getLast(), step);
-                        case 8, 9 -> checkKeys(pick(events));
+                        case 8, 9 -> checkKeys(choices.pick(events));
                         default -> appendEvent();
                     }
                 }
@@ -132,32 +85,11 @@ class AggregatePropertyTest {
             }
         }
 
-        private AggregateModel drawAggregate() {
-            if (random.nextInt(12) == 0) {
-                // A correction of 65 bits in the store of exact sums is otherwise rare.
-                return new AggregateModel("sum", "score", WINDOWS.get(1), IMMUTABLE_FILTERS.getFirst());
-            }
-            String function = pick(List.of("count", "sum", "avg", "min", "max", "count_distinct", "first", "last"));
-            String field = switch (function) {
-                case "count" -> "";
-                case "sum", "avg" -> pick(List.of("amount", "fee", "online", "score", "declined"));
-                case "min", "max" -> pick(List.of("amount", "fee"));
-                default -> pick(List.of("amount", "fee", "online", "country", "card"));
-            };
-            boolean isInvertible = List.of("count", "sum", "avg").contains(function);
-            Filter filter = isInvertible && random.nextInt(3) == 0 ? MUTABLE_FILTER : pick(IMMUTABLE_FILTERS);
-            return new AggregateModel(function, field, pick(WINDOWS), filter);
-        }
-
         private void appendEvent() {
-            Map<String, Object> event = new HashMap<>(Map.of("amount", drawNumber()));
-            putOptionalField(event, "device", "device" + random.nextInt(2));
-            putOptionalField(event, "country", pick(List.of("", "DE", "US", "0042", "a country with a long name")));
-            putOptionalField(event, "fee", (long) random.nextInt(5));
-            putOptionalField(event, "online", random.nextBoolean());
+            Map<String, Object> event = choices.drawFields();
             String id = Integer.toString(events.size());
             String card = "card" + random.nextInt(3);
-            long time = clock - pick(List.of(0L, 0L, -5L, 30 * MINUTE - 1, random.nextInt(2500) * MINUTE));
+            long time = clock - choices.pick(List.of(0L, 0L, -5L, 30 * MINUTE - 1, random.nextInt(2500) * MINUTE));
             byte[] body = requests.encodeAppend(id, card, time, event);
             boolean excludesCurrent = random.nextInt(4) == 0;
             body[1] |= (byte) (excludesCurrent ? PreparedAppend.FLAG_EXCLUDE_CURRENT : 0);
@@ -177,7 +109,7 @@ class AggregatePropertyTest {
         }
 
         private void updateEvent(Map<String, Object> event, int step) {
-            Map<String, Object> parameters = Map.of("declined", random.nextBoolean(), "score", drawNumber());
+            Map<String, Object> parameters = Map.of("declined", random.nextBoolean(), "score", choices.drawNumber());
             String card = String.valueOf(event.get("card"));
             byte[] body =
                     requests.encodeDecision("review", "k" + step, card, String.valueOf(event.get("id")), parameters);
@@ -217,20 +149,6 @@ class AggregatePropertyTest {
                         .as(() -> "%s of %s".formatted(model.toYaml(), KEY_FIELDS.get(keyIndex)))
                         .isEqualTo(model.computeValue(keyEvents, asOf));
             }
-        }
-
-        private long drawNumber() {
-            return pick(List.of(Long.MIN_VALUE, Long.MAX_VALUE, 0L, random.nextLong(), random.nextLong(-9, 9), 7L));
-        }
-
-        private void putOptionalField(Map<String, Object> event, String name, Object value) {
-            if (random.nextInt(4) > 0) {
-                event.put(name, value);
-            }
-        }
-
-        private <T> T pick(List<T> choices) {
-            return choices.get(random.nextInt(choices.size()));
         }
     }
 }

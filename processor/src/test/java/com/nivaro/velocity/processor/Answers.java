@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the answers of {@code docs/protocol.md}. */
@@ -45,7 +46,9 @@ final class Answers {
     }
 
     static List<Object> readAggregates(ByteReader reader) {
-        return reader.readList(AggregateValues::read);
+        return Stream.generate(() -> AggregateValues.read(reader))
+                .limit(reader.readCount())
+                .toList();
     }
 
     static Decision readDecision(ByteReader reader, StreamDefinition stream) {

@@ -53,7 +53,8 @@ class DeltaDeliveryTest {
         for (int maxBytes = 1; maxBytes < 4000; maxBytes += 7) {
             DeltaBatchHeader header = DeltaBatchHeader.read(new ByteReader(writeBatch(0, maxBytes)));
             long commandBytes = replica.getState().getOutboxBytes() / 200;
-            assertThat(header).isEqualTo(new DeltaBatchHeader(0, 0, 2L * Math.clamp(maxBytes / commandBytes, 1, 200)));
+            assertThat(header)
+                    .isEqualTo(new DeltaBatchHeader(0, 0, 2L * Math.clamp(maxBytes / commandBytes, 1, 200), 1));
         }
     }
 

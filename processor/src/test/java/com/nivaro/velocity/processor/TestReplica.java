@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One replica with an in-memory log and checkpoint storage, driven as the engine drives it. */
@@ -129,6 +130,46 @@ final class TestReplica implements AutoCloseable {
         checkpointIndex = openCutIndex;
         openCut = null;
         state.completeCheckpoint();
+    }
+
+    void scanRecords(RecordScan scan) {
+        for (Map.Entry<String, byte[]> record : new TreeMap<>(storedRecords)
+                .tailMap(HexFormat.of().formatHex(scan.getStartKey()))
+                .entrySet()) {
+            if (!scan.visitRecord(HexFormat.of().parseHex(record.getKey()), record.getValue())) {
+                return;
+            }
+        }
+    }
+
+    /** Checkpoints everything that has been applied. */
+    void takeCheckpoint() {
+        if (openCut != null) {
+            advanceCheckpoint();
+        }
+        advanceCheckpoint();
+        advanceCheckpoint();
+    }
+
+    void applySchema(Schema next, long time) {
+        ByteWriter entry = beginEntry(time);
+        state.writeSchemaCommand(next, entry);
+        applyEntry(entry, null);
+    }
+
+    void applyWrite(PreparedWrite write, long time) {
+        ByteWriter entry = beginEntry(time);
+        writeCommand(write, time, entry);
+        applyEntry(entry, null);
+    }
+
+    /** Runs all remaining steps of a backfill. */
+    void completeBackfill(long time) {
+        takeCheckpoint();
+        for (BackfillBatch batch = state.findBackfillBatch(); batch != null; batch = state.findBackfillBatch()) {
+            scanRecords(batch);
+            applyWrite(batch, time);
+        }
     }
 
     /** Returns the size of the window chunks that a restart would replay. */

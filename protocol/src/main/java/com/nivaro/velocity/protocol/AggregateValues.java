@@ -12,11 +12,28 @@ public final class AggregateValues {
     private static final int TAG_DOUBLE = 4;
     private static final int TAG_BOOL = 5;
     private static final int TAG_LOWER_BOUND = 6;
+    private static final int TAG_INCOMPLETE = 7;
+    private static final int TAG_DROPPED = 8;
 
     /** A count that has exceeded its cap: the true one is at least {@code value}. */
     public record LowerBound(long value) {}
 
+    /** The value of an aggregate that lacks events from before it was added to the schema. */
+    public record Incomplete(@Nullable Object value) {}
+
+    /** Takes the id of an aggregate that only an earlier version of the schema has. */
+    public record Dropped() {}
+
     private AggregateValues() {}
+
+    /** Marks the value that is written next. */
+    public static void writeIncompleteMark(ByteWriter writer) {
+        writer.writeByte(TAG_INCOMPLETE);
+    }
+
+    public static void writeDropped(ByteWriter writer) {
+        writer.writeByte(TAG_DROPPED);
+    }
 
     /** Writes a 128-bit two's complement integer, in the short form if it fits 64 bits. */
     public static void writeInteger(ByteWriter writer, long low, long high) {
@@ -55,10 +72,18 @@ public final class AggregateValues {
 
     /**
      * Returns a {@link Long}, a {@link BigInteger} if the value exceeds 64 bits, a {@link LowerBound}, a string, a
-     * double, a boolean or null.
+     * double, a boolean, null, {@link Incomplete} or {@link Dropped}.
      */
     public static @Nullable Object read(ByteReader reader) {
         int tag = reader.readByte();
+        return switch (tag) {
+            case TAG_INCOMPLETE -> new Incomplete(readValue(reader.readByte(), reader));
+            case TAG_DROPPED -> new Dropped();
+            default -> readValue(tag, reader);
+        };
+    }
+
+    private static @Nullable Object readValue(int tag, ByteReader reader) {
         return switch (tag) {
             case TAG_NONE -> null;
             case TAG_INT64 -> Long.valueOf(reader.readSignedVarLong());

@@ -28,7 +28,9 @@ public enum ErrorCode {
     FORBIDDEN(31, 403, false),
 
     /** The cluster was restored from a backup, and no operator has accepted the lost interval yet. */
-    RESTORE_NOT_ACCEPTED(40, 409, false);
+    RESTORE_NOT_ACCEPTED(40, 409, false),
+    /** The decision reads an aggregate that was added to a live schema, and whose window is not covered yet. */
+    AGGREGATE_INCOMPLETE(50, 409, false);
 
     private final int wireCode;
     private final int httpStatus;
@@ -60,6 +62,15 @@ public enum ErrorCode {
     /** Returns whether the same request can succeed later. */
     public boolean isRetryable() {
         return retryable;
+    }
+
+    /** Returns whether a later version of the schema may accept a request that has been refused with this code. */
+    public boolean dependsOnSchema() {
+        return this == INVALID_INPUT
+                || this == UNKNOWN_STREAM
+                || this == UNKNOWN_KEY_NAME
+                || this == UNKNOWN_DECISION
+                || this == FORBIDDEN;
     }
 
     /** Returns the name used in JSON and in the docs, such as {@code no_quorum}. */

@@ -26,6 +26,9 @@ public enum FrameType {
     READ_METADATA(46),
     LAYOUT_CHANGED(47),
 
+    SCHEMA_CHANGED(85),
+    READ_SCHEMA_PROGRESS(86),
+
     BACKUP_STEP(75),
     ACCEPT_RESTORE(76);
 

@@ -7,6 +7,10 @@ public final class Limits {
 
     public static final int MAX_EVENT_BYTES = 16 * 1024;
     public static final int MAX_REQUEST_FRAME_BYTES = 64 * 1024;
+
+    /** The UTF-8 size of a schema that is applied to a live cluster, which must fit a request. */
+    public static final int MAX_SCHEMA_BYTES = 60 * 1024;
+
     public static final int MAX_OUTCOME_FEED_COUNT = 256;
     public static final int MAX_PARTITION_COUNT = 4096;
     public static final long MAX_FUTURE_MILLIS = 10_000;

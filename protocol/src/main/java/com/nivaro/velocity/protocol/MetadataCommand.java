@@ -13,6 +13,8 @@ public sealed interface MetadataCommand {
             case Rebalance.CODE ->
                 new Rebalance(reader.readList(NodeAddress::read), reader.readList(ByteReader::readVarInt));
             case RemoveNodes.CODE -> new RemoveNodes(reader.readList(ByteReader::readVarInt));
+            case ApplySchema.CODE ->
+                new ApplySchema(reader.readVarInt(), reader.readString(), SchemaSource.read(reader));
             default -> throw new MalformedDataException("unknown metadata command %d".formatted(code));
         };
     }
@@ -41,6 +43,26 @@ public sealed interface MetadataCommand {
         @Override
         public void write(ByteWriter writer) {
             writer.writeByte(CODE).writeList(nodeIds, (nodeId, out) -> out.writeVarLong(nodeId));
+        }
+    }
+
+    /**
+     * Makes {@code source} the version after {@code baseVersion}, which must be the latest.
+     *
+     * @param sourceName the file name to use in error messages
+     */
+    record ApplySchema(int baseVersion, String sourceName, SchemaSource source) implements MetadataCommand {
+        private static final int CODE = 3;
+
+        @Override
+        public void write(ByteWriter writer) {
+            source.write(writer.writeByte(CODE).writeVarLong(baseVersion).writeString(sourceName));
+        }
+
+        /** Omits the text, which the metadata retains, so that an audit record stays short. */
+        @Override
+        public String toString() {
+            return "ApplySchema[baseVersion=%d, backfills=%b]".formatted(baseVersion, source.backfills());
         }
     }
 }

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
  * @param founderChecksum identifies the initial nodes, from which every founding node computes the first layout
  * @param plan the moves that remain after those that {@code layout} shows in progress
  * @param removedNodeIds never used again, so that a removed node cannot return with its old data
- * @param schemaTexts the YAML of each schema version, oldest first
+ * @param schemas every version of the schema, oldest first
  */
 public record MetadataState(
         long version,
@@ -18,13 +18,14 @@ public record MetadataState(
         ClusterLayout layout,
         List<PlannedMove> plan,
         List<Integer> removedNodeIds,
-        List<String> schemaTexts) {
+        List<SchemaSource> schemas) {
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
         int founderChecksum = layout.getNodes().stream()
                 .map(node -> node.id() + ":" + node.zone())
                 .collect(Collectors.joining(","))
                 .hashCode();
-        return new MetadataState(1, founderChecksum, layout, List.of(), List.of(), List.of(schemaText));
+        return new MetadataState(
+                1, founderChecksum, layout, List.of(), List.of(), List.of(new SchemaSource(schemaText, false)));
     }
 
     public static MetadataState read(ByteReader reader) {
@@ -34,7 +35,10 @@ public record MetadataState(
                 ClusterLayout.read(reader),
                 reader.readList(PlannedMove::read),
                 reader.readList(ByteReader::readVarInt),
-                reader.readList(ByteReader::readString));
+                reader.readList(SchemaSource::read));
+        if (state.schemas.isEmpty()) {
+            throw new MalformedDataException("the metadata has no schema");
+        }
         for (PlannedMove move : state.plan) {
             if (state.layout.findNode(move.nodeId()) == null
                     || (move.partition() >= state.layout.getPartitionCount()
@@ -49,7 +53,7 @@ public record MetadataState(
         layout.write(writer.writeVarLong(version).writeInt(founderChecksum));
         writer.writeList(plan, PlannedMove::write)
                 .writeList(removedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId))
-                .writeList(schemaTexts, (text, out) -> out.writeString(text));
+                .writeList(schemas, SchemaSource::write);
     }
 
     /** Returns the number of moves that are planned or in progress. */
@@ -59,15 +63,18 @@ public record MetadataState(
     }
 
     public MetadataState withVersion(long newVersion) {
-        return new MetadataState(newVersion, founderChecksum, layout, plan, removedNodeIds, schemaTexts);
+        return new MetadataState(newVersion, founderChecksum, layout, plan, removedNodeIds, schemas);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
-        return new MetadataState(
-                version, founderChecksum, newLayout, List.copyOf(newPlan), removedNodeIds, schemaTexts);
+        return new MetadataState(version, founderChecksum, newLayout, List.copyOf(newPlan), removedNodeIds, schemas);
     }
 
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
-        return new MetadataState(version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemaTexts);
+        return new MetadataState(version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemas);
+    }
+
+    public MetadataState withSchemas(List<SchemaSource> newSchemas) {
+        return new MetadataState(version, founderChecksum, layout, plan, removedNodeIds, List.copyOf(newSchemas));
     }
 }

@@ -2,7 +2,10 @@ package com.nivaro.velocity.protocol;
 
 import java.util.List;
 
-/** The names and types that a client needs to encode requests. The index of an element is its id on the wire. */
+/**
+ * The names and types that a client needs to encode requests. The index of an element is its id on the wire. A later
+ * version only appends elements, so it still lists the keys, aggregates and decisions that have been dropped.
+ */
 public record SchemaDescriptor(long version, List<Stream> streams) {
     /** The type of a field or parameter. Every type but {@link #STRING} is an integer on the wire. */
     public enum FieldType {
@@ -38,10 +41,14 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         }
     }
 
-    /** A key with aggregates. Its value is that of the fields {@code fieldIds}, of which a composite key has several. */
-    public record Key(String name, List<Integer> fieldIds, List<String> aggregateNames) {
+    /**
+     * A key with aggregates. Its value is that of the fields {@code fieldIds}, of which a composite key has several.
+     *
+     * @param limitsValues whether an event is refused unless each of these fields is absent or has 1 to 256 bytes
+     */
+    public record Key(String name, List<Integer> fieldIds, List<String> aggregateNames, boolean limitsValues) {
         public Key(String name, int fieldId, List<String> aggregateNames) {
-            this(name, List.of(fieldId), aggregateNames);
+            this(name, List.of(fieldId), aggregateNames, true);
         }
 
         /** Returns the first field, which for the primary key is the only one. */
@@ -53,7 +60,8 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
             return new Key(
                     reader.readString(),
                     reader.readList(ByteReader::readVarInt),
-                    reader.readList(ByteReader::readString));
+                    reader.readList(ByteReader::readString),
+                    reader.readBoolean());
         }
 
         boolean isAmongFields(int fieldCount) {
@@ -63,7 +71,8 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         void write(ByteWriter writer) {
             writer.writeString(name)
                     .writeList(fieldIds, (fieldId, out) -> out.writeVarLong(fieldId))
-                    .writeList(aggregateNames, (text, out) -> out.writeString(text));
+                    .writeList(aggregateNames, (text, out) -> out.writeString(text))
+                    .writeBoolean(limitsValues);
         }
     }
 

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.RaftReplica;
@@ -127,13 +128,14 @@ public final class Node implements AutoCloseable {
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
         byte[] fingerprint = identity.computeClusterFingerprint();
         MetadataSnapshot snapshot = new MetadataBootstrap(config, fingerprint, tls).loadSnapshot(directory);
-        ClusterView view = new ClusterView(snapshot.state(), config.layout().getNodes());
+        ClusterView view = new ClusterView(snapshot.state(), config);
+        logSchemaSource(view.getSchema());
         long blockCacheBytes = Math.max(
                 CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
         CheckpointStorage storage = register(new CheckpointStorage(
                 directory.getStateDirectory(), CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes)));
         Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(
-                config, storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
+                config, view.getSchema(), storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
         WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, snapshot));
 
         NodeSecurity security = register(new NodeSecurity(config.security(), config.nodeId()));
@@ -156,7 +158,8 @@ public final class Node implements AutoCloseable {
         StorageThreads threads =
                 register(new StorageThreads(view.getLayout().getPartitionCount(), config.shardCount()));
         CheckpointTransfers transfers = new CheckpointTransfers(context, checkpoints.partitions(), threads);
-        BackupServer backups = register(new BackupServer(() -> BackupSettings.fromConfig(config)));
+        BackupServer backups = register(new BackupServer(() -> new BackupSettings(
+                config.security().getSecretFingerprint(), view.getState().schemas())));
         register(() -> shards.forEach(ShardThread::stopThread));
         ReplicaManager replicas = register(new ReplicaManager(
                 context, new ReplicaManager.Storage(storage, checkpoints, log, threads, transfers, backups), shards));
@@ -187,6 +190,16 @@ public final class Node implements AutoCloseable {
                 config.listenAddress(),
                 shards.size(),
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    private void logSchemaSource(Schema stored) {
+        if (stored.getFingerprint() != config.schema().getFingerprint()) {
+            LOGGER.warn(
+                    "node {} uses version {} of the cluster's stored schema, not the different file in its configuration;"
+                            + " `velocity schema show` prints it, and `velocity schema apply` changes it",
+                    config.nodeId(),
+                    stored.getVersion());
+        }
     }
 
     private String getLocalServer(NodeAddress self, @Nullable NodeTls tls) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.raft.RecoveredLog;
 import com.nivaro.velocity.server.backup.BackupServer;
@@ -51,6 +52,7 @@ final class ReplicaManager implements AutoCloseable {
     }
 
     private final NodeConfig config;
+    private final Schema schema;
     private final Storage storage;
     private final List<ShardThread> shards;
     private final ExecutorService thread;
@@ -64,6 +66,7 @@ final class ReplicaManager implements AutoCloseable {
         this.storage = storage;
         this.shards = shards;
         config = context.config();
+        schema = context.view().getSchema();
         layout = context.getLayout();
         // Each partition has at most one queued rebuild and one queued deletion.
         thread = NodeThreads.createPool(
@@ -136,7 +139,7 @@ final class ReplicaManager implements AutoCloseable {
 
     private void createReplica(ShardThread shard, int partition) {
         try {
-            NodeRecovery.restorePartition(config, storage.stores, partition, storage.checkpoints);
+            NodeRecovery.restorePartition(config, schema, storage.stores, partition, storage.checkpoints);
         } catch (IOException failure) {
             // The disk may be full. Nothing depends on the new replica yet, and the others keep serving.
             LOGGER.warn("cannot create a replica of partition {}: {}", partition, failure.toString());

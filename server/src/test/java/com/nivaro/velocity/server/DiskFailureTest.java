@@ -119,11 +119,12 @@ public final class DiskFailureTest {
                         new CheckpointStorage(directory.resolve("state"), CheckpointOptions.DEFAULTS);
                 RecordGeneration records = new RecordGeneration(1)) {
             try (PartitionStore store = storage.openPartition(0)) {
-                store.writeCheckpoint(new LogPoint(1, 1, new byte[0]), new CheckpointCut(records, List.of(), 0, 0, () ->
-                        new byte[] {1}));
+                store.writeCheckpoint(
+                        new LogPoint(1, 1, new byte[0]),
+                        new CheckpointCut(records, List.of(), 0, 0, () -> new byte[0]));
             }
-            Checkpoints checkpoints =
-                    NodeRecovery.restoreCheckpoints(NodeConfig.load(cluster.getConfigFile(1)), storage, List.of(0));
+            NodeConfig config = NodeConfig.load(cluster.getConfigFile(1));
+            Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, config.schema(), storage, List.of(0));
             checkpoints.states().values().forEach(restored -> restored.state().close());
             assertThat(checkpoints.partitions().get(0).store().wasDamaged()).isTrue();
             assertThat(checkpoints.states().get(0).point()).isEqualTo(LogPoint.EMPTY);

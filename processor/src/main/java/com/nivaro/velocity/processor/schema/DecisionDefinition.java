@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * A declared decision. Every expression is evaluated on the values from before any update.
@@ -11,6 +12,8 @@ import java.util.Map;
  * @param eventUpdates on approval, by id of a mutable field
  * @param stateUpdates on approval, by id of a state field
  * @param declineUpdates on a declined append, by id of a mutable field; if empty, the event counts in no aggregate
+ * @param fingerprint of the declaration
+ * @param isDropped whether only an earlier version declares it. It then only replays its stored outcomes.
  */
 public record DecisionDefinition(
         String name,
@@ -19,7 +22,9 @@ public record DecisionDefinition(
         List<Requirement> requirements,
         Map<Integer, Expression> eventUpdates,
         Map<Integer, Expression> stateUpdates,
-        Map<Integer, Expression> declineUpdates) {
+        Map<Integer, Expression> declineUpdates,
+        long fingerprint,
+        boolean isDropped) {
     /** The reason of a decline because the target event is not stored. */
     public static final String EVENT_NOT_FOUND = "event_not_found";
 
@@ -37,6 +42,22 @@ public record DecisionDefinition(
 
     /** A condition of approval, and the reason reported if it is false. */
     public record Requirement(Expression condition, String reason) {}
+
+    /** Returns the names of the primary key's aggregates that the expressions read. */
+    public List<String> listAggregateNames() {
+        return Stream.concat(
+                        requirements.stream().map(Requirement::condition),
+                        Stream.of(eventUpdates, stateUpdates, declineUpdates)
+                                .flatMap(updates -> updates.values().stream()))
+                .flatMap(expression -> expression.getAggregateNames().stream())
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    DecisionDefinition toDropped() {
+        return new DecisionDefinition(name, target, parameters, List.of(), Map.of(), Map.of(), Map.of(), 0, true);
+    }
 
     SchemaDescriptor.Decision toDescriptor() {
         return new SchemaDescriptor.Decision(

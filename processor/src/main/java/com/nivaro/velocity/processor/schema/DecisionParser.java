@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Parses {@code decisions} and {@code required_decision} of a stream. */
 final class DecisionParser {
@@ -27,20 +28,25 @@ final class DecisionParser {
         }
         int decisionId =
                 decisions.stream().map(DecisionDefinition::name).toList().indexOf(reference.getText());
-        if (decisionId < 0 || decisions.get(decisionId).target() != DecisionTarget.APPEND) {
+        if (decisionId < 0
+                || decisions.get(decisionId).isDropped()
+                || decisions.get(decisionId).target() != DecisionTarget.APPEND) {
             throw reference.createError(
                     "the stream has no decision %s with target: append".formatted(reference.getText()));
         }
         return decisionId;
     }
 
-    DecisionDefinition parseDecision(YamlValue decision) {
+    /** {@code previous} is the decision of that name in the previous version of the schema. */
+    DecisionDefinition parseDecision(YamlValue decision, @Nullable DecisionDefinition previous) {
         decision.requireKnownKeys("target", "parameters", "require", "update", "on_decline");
         DecisionTarget target = parseTarget(decision.getMember("target"));
-        List<FieldDefinition> parameters = new ArrayList<>();
-        for (YamlValue parameter : decision.getMembersOf("parameters")) {
-            parameters.add(FieldParser.parseField(parameter, parameters.size(), false));
+        if (previous != null && previous.target() != target) {
+            throw decision.getMember("target")
+                    .createError("cannot change, because stored outcomes have it; use another name");
         }
+        List<FieldDefinition> parameters = Compatibility.parseFields(
+                decision, "parameters", false, previous == null ? null : previous.parameters());
         ExpressionCompiler compiler = new ExpressionCompiler(
                 parameters, target == DecisionTarget.KEY ? null : fields, stateFields, primaryKey);
         List<Requirement> requirements = new ArrayList<>();
@@ -64,11 +70,13 @@ final class DecisionParser {
         return new DecisionDefinition(
                 decision.name(),
                 target,
-                List.copyOf(parameters),
+                parameters,
                 List.copyOf(requirements),
                 Map.copyOf(eventUpdates),
                 Map.copyOf(stateUpdates),
-                parseDeclineUpdates(decision, target, compiler));
+                parseDeclineUpdates(decision, target, compiler),
+                decision.computeFingerprint(),
+                false);
     }
 
     private Map<Integer, Expression> parseDeclineUpdates(

@@ -39,6 +39,8 @@ public final class Expression {
     /** The member's name for each occurrence of a string member in the source. */
     private final List<String> textMemberNames;
 
+    private final List<String> aggregateNames;
+
     Expression(Program program, Class<?> resultClass, CelAbstractSyntaxTree tree) {
         this.program = program;
         this.resultClass = resultClass;
@@ -49,6 +51,20 @@ public final class Expression {
                         && tree.getType(node.id()).equals(Optional.of(SimpleType.STRING)))
                 .map(node -> node.expr().select().field())
                 .toList();
+        aggregateNames = CelNavigableAst.fromAst(tree)
+                .getRoot()
+                .allNodes()
+                .filter(node -> node.getKind() == CelExpr.ExprKind.Kind.SELECT)
+                .map(node -> node.expr().select())
+                .filter(select -> tree.getType(select.operand().id())
+                        .filter(type -> type.name().equals(ExpressionCompiler.AGGREGATES_TYPE_NAME))
+                        .isPresent())
+                .map(CelExpr.CelSelect::field)
+                .toList();
+    }
+
+    List<String> getAggregateNames() {
+        return aggregateNames;
     }
 
     /**

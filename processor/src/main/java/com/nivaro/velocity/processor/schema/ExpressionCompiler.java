@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * zone data, which may differ between replicas.
  */
 final class ExpressionCompiler {
+    static final String AGGREGATES_TYPE_NAME = "velocity.Aggregates";
+
     private static final int MAX_EXPRESSION_LENGTH = 1024;
     private static final CelOptions OPTIONS = CelOptions.current()
             .maxExpressionCodePointSize(MAX_EXPRESSION_LENGTH)
@@ -76,9 +78,9 @@ final class ExpressionCompiler {
             List<FieldDefinition> stateFields,
             KeyDefinition primaryKey) {
         this(ImmutableMap.<String, CelType>builder()
-                .put(Expression.PARAMETERS, createStruct("Parameters", getMemberTypes(parameters)))
+                .put(Expression.PARAMETERS, createStruct("velocity.Parameters", getMemberTypes(parameters)))
                 .putAll(fields == null ? Map.of() : Map.of(Expression.EVENT, createEventType(fields)))
-                .put(Expression.STATE, createStruct("State", getMemberTypes(stateFields)))
+                .put(Expression.STATE, createStruct("velocity.State", getMemberTypes(stateFields)))
                 .put(Expression.AGGREGATES, createAggregatesType(primaryKey))
                 .put(Expression.NOW, SimpleType.INT)
                 .buildOrThrow());
@@ -136,7 +138,7 @@ final class ExpressionCompiler {
         Map<String, CelType> members = getMemberTypes(fields);
         members.put(Expression.EVENT_ID, SimpleType.STRING);
         members.put(Expression.EVENT_TIME, SimpleType.INT);
-        return createStruct("Event", members);
+        return createStruct("velocity.Event", members);
     }
 
     private static CelType createAggregatesType(KeyDefinition key) {
@@ -148,7 +150,7 @@ final class ExpressionCompiler {
         Map<String, CelType> members = new HashMap<>();
         key.aggregates()
                 .forEach(aggregate -> members.put(aggregate.name(), typeByClass.get(aggregate.getValueClass())));
-        return createStruct("Aggregates", members);
+        return createStruct(AGGREGATES_TYPE_NAME, members);
     }
 
     private static Map<String, CelType> getMemberTypes(List<FieldDefinition> fields) {
@@ -159,7 +161,7 @@ final class ExpressionCompiler {
 
     private static CelType createStruct(String name, Map<String, CelType> members) {
         ImmutableMap<String, CelType> types = ImmutableMap.copyOf(members);
-        return StructType.create("velocity." + name, types.keySet(), member -> Optional.ofNullable(types.get(member)));
+        return StructType.create(name, types.keySet(), member -> Optional.ofNullable(types.get(member)));
     }
 
     private static CelType toCelType(FieldType type) {

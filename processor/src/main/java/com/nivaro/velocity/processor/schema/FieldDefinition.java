@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.schema;
 
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +33,10 @@ public record FieldDefinition(
 
     public boolean isInRange(long value) {
         return value >= min && value <= max;
+    }
+
+    public boolean hasSameDefault(FieldDefinition other) {
+        return defaultNumber == other.defaultNumber && Arrays.equals(defaultText, other.defaultText);
     }
 
     SchemaDescriptor.Field toDescriptor() {

@@ -2,15 +2,57 @@ package com.nivaro.velocity.processor.schema;
 
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A primary or secondary key of a stream, with its aggregates. Its value is the {@code text} of each of its fields.
  *
  * @param index the index among the stream's keys; 0 is the primary key
  * @param fields one field, or several for a composite key, which is always secondary
+ * @param aggregates empty for a secondary key that has been dropped
+ * @param aggregateNames by id, including the names that only earlier versions of the schema have
+ * @param limitsValues whether an event must have 1 to 256 bytes in each field. A key that was added to existing fields
+ *     cannot demand that, and leaves out the events that do not.
  */
 public record KeyDefinition(
-        int streamId, int index, String name, List<FieldDefinition> fields, List<AggregateDefinition> aggregates) {
+        int streamId,
+        int index,
+        String name,
+        List<FieldDefinition> fields,
+        List<AggregateDefinition> aggregates,
+        List<String> aggregateNames,
+        boolean limitsValues) {
+    KeyDefinition(
+            int streamId, int index, String name, List<FieldDefinition> fields, List<AggregateDefinition> aggregates) {
+        this(
+                streamId,
+                index,
+                name,
+                fields,
+                aggregates,
+                aggregates.stream().map(AggregateDefinition::name).toList(),
+                true);
+    }
+
+    public boolean isDropped() {
+        return index > 0 && aggregates.isEmpty();
+    }
+
+    public @Nullable AggregateDefinition findAggregate(String aggregateName) {
+        return aggregates.stream()
+                .filter(aggregate -> aggregate.name().equals(aggregateName))
+                .findFirst()
+                .orElse(null);
+    }
+
+    KeyDefinition withAggregates(List<AggregateDefinition> newAggregates) {
+        List<String> names = Stream.concat(
+                        aggregateNames.stream(), newAggregates.stream().map(AggregateDefinition::name))
+                .distinct()
+                .toList();
+        return new KeyDefinition(streamId, index, name, fields, newAggregates, names, limitsValues);
+    }
 
     /** Returns the first field, which for the primary key is the only one. */
     public FieldDefinition field() {
@@ -19,8 +61,6 @@ public record KeyDefinition(
 
     SchemaDescriptor.Key toDescriptor() {
         return new SchemaDescriptor.Key(
-                name,
-                fields.stream().map(FieldDefinition::id).toList(),
-                aggregates.stream().map(AggregateDefinition::name).toList());
+                name, fields.stream().map(FieldDefinition::id).toList(), aggregateNames, limitsValues);
     }
 }

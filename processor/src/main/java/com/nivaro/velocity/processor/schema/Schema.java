@@ -1,51 +1,86 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.dynatrace.hash4j.hashing.HashStream64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.ArrayList;
 import java.util.List;
-import org.snakeyaml.engine.v2.nodes.MappingNode;
-import org.snakeyaml.engine.v2.nodes.Node;
-import org.snakeyaml.engine.v2.nodes.NodeTuple;
-import org.snakeyaml.engine.v2.nodes.ScalarNode;
-import org.snakeyaml.engine.v2.nodes.SequenceNode;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The streams of a cluster, with their fields, aggregates and decisions. Immutable and thread-safe. */
+/**
+ * One version of the streams of a cluster, with their fields, aggregates and decisions. Its ids depend on the earlier
+ * versions, which it retains. Thread-safe.
+ */
 public final class Schema {
-    private static final long INITIAL_VERSION = 1;
-
+    private final SchemaSource source;
+    private final List<Schema> earlierVersions;
     private final List<StreamDefinition> streams;
     private final SchemaDescriptor descriptor;
     private final long fingerprint;
 
-    private Schema(List<StreamDefinition> streams, long fingerprint) {
-        this.streams = streams;
-        this.fingerprint = fingerprint;
+    /** The last result of {@link #resolveSuccessor}, so that the partitions of a node compile each version once. */
+    private @Nullable Schema successor;
+
+    private Schema(SchemaSource source, String sourceName, List<Schema> earlierVersions) {
+        this.source = source;
+        this.earlierVersions = earlierVersions;
+        YamlValue root = YamlValue.parse(source.text(), sourceName);
+        root.requireKnownKeys("streams");
+        streams = parseStreams(root, earlierVersions.isEmpty() ? List.of() : earlierVersions.getLast().streams);
+        fingerprint = root.computeFingerprint();
         descriptor = new SchemaDescriptor(
-                INITIAL_VERSION,
+                earlierVersions.size() + 1L,
                 streams.stream().map(StreamDefinition::toDescriptor).toList());
     }
 
     /**
-     * Parses, validates and compiles a schema.
+     * Parses, validates and compiles the first version of a schema.
      *
      * @param sourceName the file name to use in error messages
      * @throws SchemaException naming the line and the cause of the first mistake
      */
     public static Schema parse(String yamlText, String sourceName) {
-        YamlValue root = YamlValue.parse(yamlText, sourceName);
-        root.requireKnownKeys("streams");
-        List<StreamDefinition> streams = new ArrayList<>();
-        for (YamlValue stream : root.getMembersOf("streams")) {
-            streams.add(parseStream(stream, streams.size()));
+        return new Schema(new SchemaSource(yamlText, false), sourceName, List.of());
+    }
+
+    /** Returns the last of {@code sources}, which are all versions of a cluster's schema. */
+    public static Schema parseHistory(List<SchemaSource> sources) {
+        return parse(sources.getFirst().text(), "schema version 1").resolveHistory(sources);
+    }
+
+    /** Like {@link #parse}, for the next version. It also refuses a change that is unsafe for stored data. */
+    public Schema parseSuccessor(SchemaSource nextSource, String sourceName) {
+        return new Schema(nextSource, sourceName, listVersions());
+    }
+
+    /** Like {@link #parseSuccessor}, for a version that the cluster has accepted. */
+    public synchronized Schema resolveSuccessor(SchemaSource nextSource) {
+        if (successor == null || !successor.source.equals(nextSource)) {
+            successor = parseSuccessor(nextSource, "schema version " + (getVersion() + 1));
         }
-        if (streams.isEmpty()) {
-            throw root.createError("expected at least one stream");
+        return successor;
+    }
+
+    /** Like {@link #parseHistory}, if {@code sources} starts with this version and the earlier ones. */
+    public Schema resolveHistory(List<SchemaSource> sources) {
+        Schema schema = this;
+        while (schema.getVersion() < sources.size()) {
+            schema = schema.resolveSuccessor(sources.get((int) schema.getVersion()));
         }
-        HashStream64 hash = Hashing.komihash5_0().hashStream();
-        hashNode(root.node(), hash);
-        return new Schema(List.copyOf(streams), hash.getAsLong());
+        return schema;
+    }
+
+    /** Returns the versions from 1 to this one. */
+    public List<Schema> listVersions() {
+        return Stream.concat(earlierVersions.stream(), Stream.of(this)).toList();
+    }
+
+    public Schema getFirstVersion() {
+        return earlierVersions.isEmpty() ? this : earlierVersions.getFirst();
+    }
+
+    public SchemaSource getSource() {
+        return source;
     }
 
     public SchemaDescriptor getDescriptor() {
@@ -70,73 +105,17 @@ public final class Schema {
         return streams.stream().anyMatch(StreamDefinition::hasRetention);
     }
 
-    private static StreamDefinition parseStream(YamlValue stream, int streamId) {
-        stream.requireKnownKeys(
-                "fields",
-                "mutable_fields",
-                "primary_key",
-                "composite_keys",
-                "aggregates",
-                "state",
-                "decisions",
-                "required_decision",
-                "retention");
-        List<FieldDefinition> fields = new ArrayList<>();
-        stream.getMember("fields").getMembers().forEach(field -> addField(fields, field, false));
-        stream.getMembersOf("mutable_fields").forEach(field -> addField(fields, field, true));
-        List<KeyDefinition> keys = KeyParser.parseKeys(stream, streamId, fields);
-        List<FieldDefinition> stateFields = parseStateFields(stream, fields);
-        DecisionParser parser = new DecisionParser(fields, stateFields, keys.getFirst());
-        List<DecisionDefinition> decisions = stream.getMembersOf("decisions").stream()
-                .map(parser::parseDecision)
-                .toList();
-        YamlValue retention = stream.findMember("retention");
-        return new StreamDefinition(
-                streamId,
-                stream.name(),
-                List.copyOf(fields),
-                keys,
-                stateFields,
-                decisions,
-                DecisionParser.parseRequiredDecision(stream, decisions),
-                retention == null ? StreamDefinition.NO_RETENTION : WindowParser.parseDurationMillis(retention));
-    }
-
-    /** A name under {@code update} may be a mutable field or a state field, so the two must not share a name. */
-    private static List<FieldDefinition> parseStateFields(YamlValue stream, List<FieldDefinition> fields) {
-        List<FieldDefinition> stateFields = new ArrayList<>();
-        for (YamlValue declaration : stream.getMembersOf("state")) {
-            if (fields.stream().anyMatch(field -> field.name().equals(declaration.name()))) {
-                throw declaration.createError("the name is already declared under fields or mutable_fields");
-            }
-            stateFields.add(FieldParser.parseField(declaration, stateFields.size(), true));
+    private static List<StreamDefinition> parseStreams(YamlValue root, List<StreamDefinition> previous) {
+        List<StreamDefinition> streams = new ArrayList<>();
+        List<String> previousNames =
+                previous.stream().map(StreamDefinition::name).toList();
+        for (YamlValue stream : Compatibility.sortById(root, "stream", root.getMembersOf("streams"), previousNames)) {
+            int id = streams.size();
+            streams.add(StreamParser.parseStream(stream, id, id < previous.size() ? previous.get(id) : null));
         }
-        return List.copyOf(stateFields);
-    }
-
-    private static void addField(List<FieldDefinition> fields, YamlValue declaration, boolean mutable) {
-        String name = declaration.name();
-        if (name.equals(Expression.EVENT_ID) || name.equals(Expression.EVENT_TIME)) {
-            throw declaration.createError("the name is reserved: every event has an id and a time");
+        if (streams.isEmpty()) {
+            throw root.createError("expected at least one stream");
         }
-        if (fields.stream().anyMatch(field -> field.name().equals(name))) {
-            throw declaration.createError("the name is already declared under fields");
-        }
-        fields.add(FieldParser.parseField(declaration, fields.size(), mutable));
-    }
-
-    private static void hashNode(Node node, HashStream64 hash) {
-        if (node instanceof MappingNode mapping) {
-            hash.putInt(mapping.getValue().size());
-            for (NodeTuple member : mapping.getValue()) {
-                hashNode(member.getKeyNode(), hash);
-                hashNode(member.getValueNode(), hash);
-            }
-        } else if (node instanceof SequenceNode sequence) {
-            hash.putInt(sequence.getValue().size());
-            sequence.getValue().forEach(element -> hashNode(element, hash));
-        } else {
-            hash.putString(((ScalarNode) node).getValue());
-        }
+        return List.copyOf(streams);
     }
 }

@@ -4,7 +4,14 @@ package com.nivaro.velocity.processor.schema;
 public final class SchemaException extends IllegalArgumentException {
     private static final long serialVersionUID = 1;
 
+    private final int line;
+
     SchemaException(String sourceName, int line, String cause) {
         super("%s:%d: %s".formatted(sourceName, line, cause));
+        this.line = line;
+    }
+
+    public int getLine() {
+        return line;
     }
 }

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.dynatrace.hash4j.hashing.HashStream64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +38,8 @@ record YamlValue(String sourceName, String name, int line, Node node) {
         } catch (MarkedYamlEngineException exception) {
             throw new SchemaException(
                     sourceName, getLine(exception.getProblemMark()), "invalid YAML: " + exception.getProblem());
+        } catch (StackOverflowError _) {
+            throw new SchemaException(sourceName, 1, "invalid YAML: the nesting is too deep");
         } catch (YamlEngineException exception) {
             throw new SchemaException(sourceName, 1, "invalid YAML: " + exception.getMessage());
         }
@@ -140,6 +144,28 @@ record YamlValue(String sourceName, String name, int line, Node node) {
             case "false" -> false;
             default -> throw createError("'%s' is neither true nor false".formatted(getText()));
         };
+    }
+
+    /** Returns a stable hash of the content and its order. Comments, quoting and layout do not change it. */
+    long computeFingerprint() {
+        HashStream64 hash = Hashing.komihash5_0().hashStream();
+        hashNode(node, hash);
+        return hash.getAsLong();
+    }
+
+    private static void hashNode(Node node, HashStream64 hash) {
+        if (node instanceof MappingNode mapping) {
+            hash.putInt(mapping.getValue().size());
+            for (NodeTuple member : mapping.getValue()) {
+                hashNode(member.getKeyNode(), hash);
+                hashNode(member.getValueNode(), hash);
+            }
+        } else if (node instanceof SequenceNode sequence) {
+            hash.putInt(sequence.getValue().size());
+            sequence.getValue().forEach(element -> hashNode(element, hash));
+        } else {
+            hash.putString(((ScalarNode) node).getValue());
+        }
     }
 
     private static int getLine(Optional<Mark> mark) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.window;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,9 +23,10 @@ public final class WindowStore implements AutoCloseable {
     private final Hasher64 hasher;
     private final int columnCount;
     private final Prefetcher prefetcher = new Prefetcher();
-    private final WindowTable[] tables;
-    private final AggregateTable[] otherTables;
+
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
+    private WindowTable[] tables;
+    private AggregateTable[] otherTables;
     private int prefetchCount;
     private boolean isClosed;
 
@@ -43,6 +45,19 @@ public final class WindowStore implements AutoCloseable {
             firstColumn += windows.get(index).columnCount();
         }
         columnCount = firstColumn;
+    }
+
+    public int getColumnCount() {
+        return columnCount;
+    }
+
+    /** Frees the windows that have none of {@code liveColumns}, and replaces the aggregate tables without closing any. */
+    public void retainColumns(BitSet liveColumns, List<AggregateTable> aggregateTables) {
+        Arrays.stream(tables).filter(table -> !table.hasAnyColumn(liveColumns)).forEach(WindowTable::close);
+        tables = Arrays.stream(tables)
+                .filter(table -> table.hasAnyColumn(liveColumns))
+                .toArray(WindowTable[]::new);
+        otherTables = aggregateTables.toArray(AggregateTable[]::new);
     }
 
     /** Returns the {@code hash} argument of the other methods for this key. */

@@ -1,9 +1,12 @@
 package com.nivaro.velocity.processor.window;
 
+import java.util.BitSet;
+
 /** The state of all keys for one window length. */
 final class WindowTable implements AutoCloseable {
     private final long windowMillis;
     private final int firstColumn;
+    private final int columnCount;
     private final SlabAllocator allocator = new SlabAllocator();
     private final BlockCache blocks = new BlockCache(allocator);
     private final EntrySequence sequences;
@@ -14,9 +17,14 @@ final class WindowTable implements AutoCloseable {
     WindowTable(WindowSpec window, int firstColumn) {
         this.firstColumn = firstColumn;
         windowMillis = window.windowMillis();
+        columnCount = window.columnCount();
         sequences = new EntrySequence(new EntryCodec(window), blocks);
         keys = new KeyTable(allocator, blocks, sequences);
         sweeper = new TableSweeper(keys, sequences, blocks, windowMillis);
+    }
+
+    boolean hasAnyColumn(BitSet columns) {
+        return !columns.get(firstColumn, firstColumn + columnCount).isEmpty();
     }
 
     KeyTable getKeys() {

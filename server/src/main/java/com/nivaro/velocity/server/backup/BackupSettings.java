@@ -1,19 +1,17 @@
 package com.nivaro.velocity.server.backup;
 
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
+import java.util.List;
 
 /** What a backup records about its cluster, apart from the partitions. It never holds the secret itself. */
-public record BackupSettings(long secretFingerprint, long schemaFingerprint, String schemaText) {
-    private static final int FORMAT_VERSION = 1;
-
-    public static BackupSettings fromConfig(NodeConfig config) {
-        return new BackupSettings(
-                config.security().getSecretFingerprint(), config.schema().getFingerprint(), config.schemaText());
-    }
+public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
+    private static final int FORMAT_VERSION = 2;
 
     public static BackupSettings decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
@@ -22,22 +20,21 @@ public record BackupSettings(long secretFingerprint, long schemaFingerprint, Str
             throw new MalformedDataException("the backup's settings have version=%d, but this release reads %d"
                     .formatted(version, FORMAT_VERSION));
         }
-        BackupSettings settings = new BackupSettings(reader.readLong(), reader.readLong(), reader.readString());
+        BackupSettings settings = new BackupSettings(reader.readLong(), reader.readList(SchemaSource::read));
         reader.requireEnd();
+        if (settings.schemas.isEmpty()) {
+            throw new MalformedDataException("the backup's settings have no schema");
+        }
         return settings;
     }
 
     /** Throws {@link ConfigException} if a node with {@code config} would misread the backup's data. */
-    void requireMatch(NodeConfig config) {
-        if (config.schema().getDescriptor().hasSensitiveField()
+    void requireMatch(NodeConfig config, Schema schema) {
+        if (schema.getDescriptor().hasSensitiveField()
                 && config.security().getSecretFingerprint() != secretFingerprint) {
             throw new ConfigException(
                     "the backup has sensitive fields, and so needs the secret of its cluster: set secret_file,"
                             + " or give --secret-file with --directory");
-        }
-        if (config.schema().getFingerprint() != schemaFingerprint) {
-            throw new ConfigException(
-                    "the configuration has another schema than the backup; `velocity backup schema` prints the backup's");
         }
     }
 
@@ -45,8 +42,7 @@ public record BackupSettings(long secretFingerprint, long schemaFingerprint, Str
         return new ByteWriter()
                 .writeByte(FORMAT_VERSION)
                 .writeLong(secretFingerprint)
-                .writeLong(schemaFingerprint)
-                .writeString(schemaText)
+                .writeList(schemas, SchemaSource::write)
                 .toByteArray();
     }
 }

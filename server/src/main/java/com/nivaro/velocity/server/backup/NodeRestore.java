@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.backup;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.RestoredReplicas;
 import com.nivaro.velocity.server.config.ConfigException;
@@ -10,6 +11,7 @@ import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
+import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.StoredPartition;
 import com.nivaro.velocity.storage.checkpoint.BackupCatalog;
@@ -51,11 +53,13 @@ public final class NodeRestore {
     private final BackupDirectory source;
     private final BackupCatalog catalog;
     private final BackupSettings settings;
+    private final Schema schema;
 
     NodeRestore(BackupDirectory source, BackupCatalog catalog) {
         this.source = source;
         this.catalog = catalog;
         settings = BackupSettings.decode(catalog.settings());
+        schema = Schema.parseHistory(settings.schemas());
     }
 
     /** Throws {@link ConfigException} if a restore into {@code dataDirectory} has started but not finished. */
@@ -79,7 +83,7 @@ public final class NodeRestore {
     }
 
     public String getSchemaText() {
-        return settings.schemaText();
+        return schema.getSource().text();
     }
 
     /** Refuses a directory with content, except for that of an unfinished restore. */
@@ -114,7 +118,7 @@ public final class NodeRestore {
             throw new ConfigException("the backup has partition_count=%d, but the configuration has %d"
                     .formatted(catalog.getPartitionCount(), config.layout().getPartitionCount()));
         }
-        settings.requireMatch(config);
+        settings.requireMatch(config, schema);
         if (config.joins()) {
             throw new ConfigException("a restore makes a new cluster, so the configuration must not have join: true");
         }
@@ -142,7 +146,7 @@ public final class NodeRestore {
         try (ExecutorService pool = Executors.newFixedThreadPool(THREAD_COUNT)) {
             for (int partition : config.getPartitions()) {
                 tasks.add(pool.submit(() -> {
-                    partitions.put(partition, restorePartition(config, storage, partition));
+                    partitions.put(partition, restorePartition(storage, partition));
                     progressListener.accept("node %d: restored partition %d".formatted(config.nodeId(), partition));
                     return partition;
                 }));
@@ -152,10 +156,9 @@ public final class NodeRestore {
         return partitions;
     }
 
-    private StoredPartition restorePartition(NodeConfig config, CheckpointStorage storage, int partition)
-            throws IOException {
-        var stored = new StoredPartition(
-                partition, catalog.getPartitionCount(), config.schema(), storage.openPartition(partition));
+    private StoredPartition restorePartition(CheckpointStorage storage, int partition) throws IOException {
+        var stored =
+                new StoredPartition(partition, catalog.getPartitionCount(), schema, storage.openPartition(partition));
         source.restoreCheckpoint(catalog, partition, stored.store());
         RestoredCheckpoint checkpoint = stored.restoreCheckpoint();
         LogPoint point = checkpoint.point();
@@ -170,10 +173,12 @@ public final class NodeRestore {
         return stored;
     }
 
-    private static void initializeLog(
-            NodeConfig config, DataDirectory directory, Map<Integer, StoredPartition> partitions) throws IOException {
+    private void initializeLog(NodeConfig config, DataDirectory directory, Map<Integer, StoredPartition> partitions)
+            throws IOException {
         var checkpoints = new NodeRecovery.Checkpoints(partitions, Map.of());
-        var metadata = new MetadataSnapshot(LogPoint.EMPTY, config.createInitialMetadata());
+        var metadata = new MetadataSnapshot(
+                LogPoint.EMPTY, config.createInitialMetadata().withSchemas(settings.schemas()));
+        new MetadataFile(directory.getMetadataFile()).writeSnapshot(metadata);
         try (WriteAheadLog log = NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, metadata)) {
             ShardLog shard = log.openShard(Runnable::run, () -> {});
             partitions.forEach((partition, stored) -> RestoredReplicas.initializeLog(

@@ -11,26 +11,17 @@ import org.jspecify.annotations.Nullable;
  * The settings that give stored data its meaning, and so cannot change once a node has started.
  *
  * @param secretFingerprint 0 without a {@code secret_file}
- * @param schemaText kept so that an operator can recover it; only {@code schemaFingerprint} is compared
  */
-public record NodeIdentity(
-        UUID clusterId,
-        int nodeId,
-        int partitionCount,
+public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, long secretFingerprint) {
 
-        long secretFingerprint,
-        long schemaFingerprint,
-        String schemaText) {
-    private static final int FORMAT_VERSION = 3;
+    private static final int FORMAT_VERSION = 4;
 
     public static NodeIdentity fromConfig(NodeConfig config) {
         return new NodeIdentity(
                 config.layout().getClusterId(),
                 config.nodeId(),
                 config.layout().getPartitionCount(),
-                config.security().getSecretFingerprint(),
-                config.schema().getFingerprint(),
-                config.schemaText());
+                config.security().getSecretFingerprint());
     }
 
     /** Returns a SHA-256 hash of everything that all nodes of a cluster must agree on. */
@@ -57,18 +48,12 @@ public record NodeIdentity(
         }
         int nodeId = reader.readVarInt();
         return new NodeIdentity(
-                new UUID(reader.readLong(), reader.readLong()),
-                nodeId,
-                reader.readVarInt(),
-                reader.readLong(),
-                reader.readLong(),
-                reader.readString());
+                new UUID(reader.readLong(), reader.readLong()), nodeId, reader.readVarInt(), reader.readLong());
     }
 
     byte[] encode() {
         ByteWriter writer = new ByteWriter().writeVarLong(FORMAT_VERSION).writeVarLong(nodeId);
-        writeClusterSettings(writer).writeString(schemaText);
-        return ChecksummedFile.appendChecksum(writer);
+        return ChecksummedFile.appendChecksum(writeClusterSettings(writer));
     }
 
     /** Describes the first setting in which {@code configured} differs from this stored identity, or returns null. */
@@ -84,9 +69,6 @@ public record NodeIdentity(
             return describeDifference("partition_count", partitionCount, configured.partitionCount);
         }
 
-        if (schemaFingerprint != configured.schemaFingerprint) {
-            return "was created with another schema, whose text is in its identity file";
-        }
         if (secretFingerprint != configured.secretFingerprint) {
             return "was created with another secret_file";
         }
@@ -97,8 +79,7 @@ public record NodeIdentity(
         return writer.writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
                 .writeVarLong(partitionCount)
-                .writeLong(secretFingerprint)
-                .writeLong(schemaFingerprint);
+                .writeLong(secretFingerprint);
     }
 
     private static String describeDifference(String key, Object stored, Object configured) {

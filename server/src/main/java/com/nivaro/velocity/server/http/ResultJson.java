@@ -109,6 +109,9 @@ public final class ResultJson {
 
     private static JsonGenerator writeAggregates(JsonGenerator json, Aggregates aggregates) {
         writeMember(json, "aggregates", aggregates);
+        if (!aggregates.getIncompleteNames().isEmpty()) {
+            writeMember(json, "incomplete", aggregates.getIncompleteNames());
+        }
         return aggregates.getCappedNames().isEmpty() ? json : writeMember(json, "capped", aggregates.getCappedNames());
     }
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -29,7 +30,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     private final Shard shard;
     private final ClientConnections clients;
-    private final FrameAuthorizer authorizer;
+    private FrameAuthorizer authorizer;
     private final Supplier<ByteWriter> responseBufferSupplier = this::getResponseBuffer;
     private ByteWriter responses = new ByteWriter();
     private boolean dirty;
@@ -134,6 +135,14 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     boolean hasOutdatedCredential() {
         return !authorizer.isCurrent();
+    }
+
+    Caller getCaller() {
+        return authorizer.getCaller();
+    }
+
+    void setAuthorizer(FrameAuthorizer newAuthorizer) {
+        authorizer = newAuthorizer;
     }
 
     boolean isPausedTooLong(long nowNanos) {

@@ -4,7 +4,9 @@ import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.Welcome;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.security.Caller;
@@ -32,17 +34,18 @@ final class ClientConnections {
     private final Set<ClientConnection> connections = new HashSet<>();
     private final List<ClientConnection> dirtyConnections = new ArrayList<>();
     private ClusterLayout layout;
+    private SchemaDescriptor schema;
     private long bufferBytes;
 
     ClientConnections(NetworkContext context) {
         this.context = context;
         layout = context.getLayout();
+        schema = context.view().getSchema().getDescriptor();
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
     ClientConnection addConnection(Channel channel, FrameBuffer frames, Shard shard, Caller caller) {
-        FrameAuthorizer authorizer = new FrameAuthorizer(
-                context.security(), caller, context.config().schema().getDescriptor());
+        FrameAuthorizer authorizer = new FrameAuthorizer(context.security(), caller, schema);
         ClientConnection connection = new ClientConnection(channel, frames, shard, this, authorizer);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> {
@@ -56,10 +59,9 @@ final class ClientConnections {
                         config.nodeId(),
                         config.shardCount(),
                         layout,
-                        config.schema().getDescriptor(),
+                        schema,
                         shard.getOwners(),
-                        context.security()
-                                .deriveHashKeys(caller, config.schema().getDescriptor()))
+                        context.security().deriveHashKeys(caller, schema))
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
         return connection;
@@ -109,6 +111,23 @@ final class ClientConnections {
     void announceLayout(ClusterLayout newLayout) {
         layout = newLayout;
         sendToAllClients(FrameType.LAYOUT_CHANGED, writer -> layout.write(writer.writeVarLong(layout.getVersion())));
+    }
+
+    /** A new stream brings roles and hash keys, which differ between callers. */
+    void announceSchema(SchemaDescriptor newSchema) {
+        if (newSchema.version() <= schema.version()) {
+            return;
+        }
+        schema = newSchema;
+        for (ClientConnection connection : connections) {
+            Caller caller = connection.getCaller();
+            connection.setAuthorizer(new FrameAuthorizer(context.security(), caller, schema));
+            ByteWriter writer = connection.getResponseBuffer();
+            int prefixOffset = FrameType.SCHEMA_CHANGED.beginFrame(writer);
+            schema.write(writer.writeVarLong(schema.version()));
+            writer.writeList(context.security().deriveHashKeys(caller, schema), HashKey::write)
+                    .endLengthPrefix(prefixOffset);
+        }
     }
 
     private void sendToAllClients(FrameType type, Consumer<ByteWriter> bodyEncoder) {

@@ -1,9 +1,11 @@
 package com.nivaro.velocity.server.network;
 
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.server.config.NodeConfig;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -11,16 +13,18 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** The metadata that is in effect on this node. Thread-safe. */
 public final class ClusterView {
-    private record Version(MetadataState state, byte[] encodedState, ClusterLayout layout) {}
+    private record Version(MetadataState state, byte[] encodedState, ClusterLayout layout, Schema schema) {}
 
     private final List<NodeAddress> configuredNodes;
     private final Map<Integer, NodeAddress> knownNodes = new ConcurrentHashMap<>();
     private volatile Version current;
 
-    /** The addresses of {@code configuredNodes} override the map's, so that a whole cluster can change addresses. */
-    public ClusterView(MetadataState state, List<NodeAddress> configuredNodes) {
-        this.configuredNodes = configuredNodes;
-        current = createVersion(state);
+    /** The addresses of the configured nodes override the map's, so that a whole cluster can change addresses. */
+    public ClusterView(MetadataState state, NodeConfig config) {
+        configuredNodes = config.layout().getNodes();
+        String firstText = state.schemas().getFirst().text();
+        current = createVersion(
+                state, firstText.equals(config.schemaText()) ? config.schema() : Schema.parseHistory(state.schemas()));
     }
 
     public MetadataState getState() {
@@ -30,6 +34,11 @@ public final class ClusterView {
     /** Returns the map with the addresses that this node uses, and gives to its clients. */
     public ClusterLayout getLayout() {
         return current.layout();
+    }
+
+    /** Returns the latest version, which a partition may not have applied yet. */
+    public Schema getSchema() {
+        return current.schema();
     }
 
     /** Returns a node that is, or since this process started has been, in the cluster. */
@@ -42,14 +51,14 @@ public final class ClusterView {
     }
 
     void setState(MetadataState state) {
-        current = createVersion(state);
+        current = createVersion(state, getSchema());
     }
 
-    private Version createVersion(MetadataState state) {
+    private Version createVersion(MetadataState state, Schema earlierSchema) {
         ByteWriter writer = new ByteWriter();
         state.write(writer);
         ClusterLayout layout = state.layout().overrideAddresses(configuredNodes);
         layout.getNodes().forEach(node -> knownNodes.put(node.id(), node));
-        return new Version(state, writer.toByteArray(), layout);
+        return new Version(state, writer.toByteArray(), layout, earlierSchema.resolveHistory(state.schemas()));
     }
 }

@@ -7,23 +7,29 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.server.config.SecurityConfig;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Serves the requests for the metadata group that arrive on one shard. Confined to that shard's thread. */
 final class MetadataRequests {
     private static final int MAX_PENDING_COMMANDS = 64;
 
     private final ClusterView view;
+    private final SecurityConfig security;
     private final MetadataThread metadata;
     private final Executor shardExecutor;
     private int pendingCount;
 
-    MetadataRequests(ClusterView view, MetadataThread metadata, Executor shardExecutor) {
+    MetadataRequests(ClusterView view, SecurityConfig security, MetadataThread metadata, Executor shardExecutor) {
         this.view = view;
+        this.security = security;
         this.metadata = metadata;
         this.shardExecutor = shardExecutor;
     }
@@ -51,18 +57,36 @@ final class MetadataRequests {
     private void submitCommand(
             ClientSession session, long requestId, long deadlineNanos, boolean isDryRun, MetadataCommand command) {
         pendingCount++;
-        metadata.runWithService(service -> service.submitCommand(command, isDryRun, deadlineNanos)
-                .whenComplete((state, failure) -> sendResponse(session, response -> {
-                    if (failure instanceof VelocityException refusal) {
-                        Responses.writeError(
-                                response, requestId, refusal.getCode(), String.valueOf(refusal.getMessage()));
-                    } else {
-                        writeAnswer(response, requestId, state::write);
-                    }
-                })));
+        // Compiling a schema takes too long for the shard's thread or the metadata group's.
+        CompletableFuture<?> validation = command instanceof MetadataCommand.ApplySchema change
+                ? CompletableFuture.runAsync(
+                        () -> SchemaValidation.requireValidSchema(change, view.getSchema(), security))
+                : CompletableFuture.completedFuture(command);
+        validation.whenComplete((_, failure) -> {
+            if (failure == null) {
+                metadata.runWithService(service -> service.submitCommand(command, isDryRun, deadlineNanos)
+                        .whenComplete((state, refusal) -> sendResult(session, requestId, state, refusal)));
+            } else {
+                sendResult(session, requestId, null, failure.getCause());
+            }
+        });
     }
 
-    /** Called on the metadata thread, which also does the encoding. */
+    private void sendResult(
+            ClientSession session, long requestId, @Nullable MetadataState state, @Nullable Throwable failure) {
+        sendResponse(session, response -> {
+            if (state != null) {
+                writeAnswer(response, requestId, state::write);
+            } else if (failure instanceof VelocityException refusal) {
+                Responses.writeError(response, requestId, refusal.getCode(), String.valueOf(refusal.getMessage()));
+            } else {
+                Responses.writeError(
+                        response, requestId, ErrorCode.INVALID_INPUT, "cannot compile the schema: " + failure);
+            }
+        });
+    }
+
+    /** Called off the shard's thread, which spares it the encoding. */
     private void sendResponse(ClientSession session, Consumer<ByteWriter> encoder) {
         ByteWriter response = new ByteWriter();
         encoder.accept(response);

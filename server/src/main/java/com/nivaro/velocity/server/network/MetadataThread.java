@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.network;
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
 import com.nivaro.velocity.client.PacedEventLoop;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -150,7 +151,13 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     @Override
     public void applyState(MetadataState state) {
         long oldVersion = context.getLayout().getVersion();
+        long oldSchemaVersion = context.view().getSchema().getVersion();
         context.view().setState(state);
+        Schema schema = context.view().getSchema();
+        if (schema.getVersion() > oldSchemaVersion) {
+            LOGGER.info("node {} has schema version {}", context.config().nodeId(), schema.getVersion());
+            shards.forEach(shard -> shard.updateSchema(schema));
+        }
         ClusterLayout layout = context.getLayout();
         if (layout.getVersion() > oldVersion) {
             links.updateNodes(layout);

@@ -10,7 +10,6 @@ import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * The handshake between two nodes. {@link Hello} is followed by the sender's id, the id of the node it expects, its
@@ -25,7 +24,7 @@ public final class NodeHello {
 
     /** For a node that has no metadata yet. */
     public NodeHello(NodeConfig config, byte[] fingerprint) {
-        this(config, fingerprint, new ClusterView(config.createInitialMetadata(), List.of()));
+        this(config, fingerprint, new ClusterView(config.createInitialMetadata(), config));
     }
 
     public NodeHello(NodeConfig config, byte[] fingerprint, ClusterView view) {
@@ -39,7 +38,7 @@ public final class NodeHello {
         int prefixOffset = FrameType.HELLO.beginFrame(writer);
         hello.write(writer);
         writer.writeVarLong(config.nodeId()).writeVarLong(targetNodeId).writeSizedBytes(fingerprint);
-        writer.writeInt(view.getState().founderChecksum()).endLengthPrefix(prefixOffset);
+        writer.writeInt(computeFounderChecksum()).endLengthPrefix(prefixOffset);
         return writer;
     }
 
@@ -71,7 +70,7 @@ public final class NodeHello {
         if (!Arrays.equals(frame.readSizedBytes(), fingerprint)) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "nodes %d and %d differ in cluster_id, partition_count, schema or secret_file"
+                    "nodes %d and %d differ in cluster_id, partition_count or secret_file"
                             .formatted(senderId, config.nodeId()));
         }
         if (targetId != config.nodeId() || senderId == targetId) {
@@ -87,13 +86,18 @@ public final class NodeHello {
                             ? "node %d has been removed from the cluster".formatted(senderId)
                             : "node %d is not in the cluster; add it with `velocity node add`".formatted(senderId));
         }
-        if (frame.readInt() != view.getState().founderChecksum() && role != Hello.Role.METADATA_COPY) {
+        if (frame.readInt() != computeFounderChecksum() && role != Hello.Role.METADATA_COPY) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    ("nodes %d and %d were first started with different node ids or zones in nodes; empty the data_directory "
+                    ("nodes %d and %d were first started with different node ids or zones in nodes, or with different schemas; empty the data_directory "
                                     + "of the node that was wrong, and start it with join: true")
                             .formatted(senderId, config.nodeId()));
         }
         return senderId;
+    }
+
+    private int computeFounderChecksum() {
+        return view.getState().founderChecksum()
+                ^ Long.hashCode(view.getSchema().getFirstVersion().getFingerprint());
     }
 }

@@ -7,6 +7,7 @@ import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardConfig;
 import com.nivaro.velocity.engine.ShardHost;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -98,7 +99,8 @@ public final class ShardThread implements ShardHost {
         batcher =
                 new PeerBatcher(config.nodeId(), shardIndex, config.shardCount(), this::executeTask, links::getBuffer);
         this.metadata = metadata;
-        metadataRequests = new MetadataRequests(context.view(), metadata, this::executeTask);
+        metadataRequests =
+                new MetadataRequests(context.view(), context.config().security(), metadata, this::executeTask);
         shardBuffers =
                 Stream.generate(ByteWriter::new).limit(config.shardCount()).toArray(ByteWriter[]::new);
     }
@@ -120,6 +122,7 @@ public final class ShardThread implements ShardHost {
                 RaftOptions.DEFAULTS,
                 EngineOptions.DEFAULTS);
         shard = new Shard(shardConfig, this, partitions);
+        shard.updateSchema(context.view().getSchema());
     }
 
     public void startThread() {
@@ -138,6 +141,10 @@ public final class ShardThread implements ShardHost {
             getShard().updateLayout(layout);
             clients.announceLayout(layout);
         });
+    }
+
+    void updateSchema(Schema schema) {
+        executeTask(() -> getShard().updateSchema(schema));
     }
 
     /** Starts the replica that {@code opener} returns on the shard's thread. */
@@ -215,6 +222,11 @@ public final class ShardThread implements ShardHost {
     @Override
     public @Nullable String getResourceShortage() {
         return resources.getShortage();
+    }
+
+    @Override
+    public void onSchemaChanged(Schema schema) {
+        clients.announceSchema(schema.getDescriptor());
     }
 
     @Override

@@ -20,7 +20,7 @@ public final class FrameAccess {
             case READ_OUTCOME -> Access.READ_STREAM_OUTCOME;
             // Idempotency keys are shared by all streams, and a binding tells only that one is in use.
             case READ_BINDING -> Access.READ_ANY_STREAM_OUTCOME;
-            case STATUS, READ_METADATA -> Access.READ_ANY_STREAM;
+            case STATUS, READ_METADATA, READ_SCHEMA_PROGRESS -> Access.READ_ANY_STREAM;
             default -> Access.ADMINISTER_CLUSTER;
         };
     }

@@ -38,6 +38,10 @@ public final class FrameAuthorizer {
         combinedRoleMask = caller.principal().getCombinedRoleMask();
     }
 
+    public Caller getCaller() {
+        return caller;
+    }
+
     /** Returns false once the connection's credential has been removed or its roles have changed. */
     public boolean isCurrent() {
         return security.isCurrent(caller);

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
@@ -35,15 +36,15 @@ public final class NodeRecovery {
     private NodeRecovery() {}
 
     /** Opens the stores of {@code partitions}, and deletes those of replicas that have moved away. */
-    public static Checkpoints restoreCheckpoints(NodeConfig config, CheckpointStorage storage, List<Integer> partitions)
-            throws IOException {
+    public static Checkpoints restoreCheckpoints(
+            NodeConfig config, Schema schema, CheckpointStorage storage, List<Integer> partitions) throws IOException {
         storage.deleteOtherPartitions(partitions);
         Checkpoints checkpoints = new Checkpoints(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
         List<Future<?>> tasks = new ArrayList<>();
         try (ExecutorService pool = Executors.newFixedThreadPool(
                 Runtime.getRuntime().availableProcessors(), NodeThreads.createFactory("recovery"))) {
             for (int partition : partitions) {
-                tasks.add(pool.submit(() -> restorePartition(config, storage, partition, checkpoints)));
+                tasks.add(pool.submit(() -> restorePartition(config, schema, storage, partition, checkpoints)));
             }
         }
         for (Future<?> task : tasks) {
@@ -76,10 +77,11 @@ public final class NodeRecovery {
 
     /** Opens or creates one store, and adds it to {@code checkpoints}. */
     public static StoredPartition restorePartition(
-            NodeConfig config, CheckpointStorage storage, int partition, Checkpoints checkpoints) throws IOException {
+            NodeConfig config, Schema schema, CheckpointStorage storage, int partition, Checkpoints checkpoints)
+            throws IOException {
         int partitionCount = config.layout().getPartitionCount();
         StoredPartition stored =
-                new StoredPartition(partition, partitionCount, config.schema(), storage.openPartition(partition));
+                new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
         RestoredCheckpoint state;
         try {
             state = stored.restoreCheckpoint();
@@ -87,7 +89,7 @@ public final class NodeRecovery {
             // The store has recorded the damage, so it opens empty now, and the replica catches up from a peer.
             LOGGER.error("partition {} has a damaged checkpoint", partition, damage);
             stored.store().close();
-            stored = new StoredPartition(partition, partitionCount, config.schema(), storage.openPartition(partition));
+            stored = new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
             state = stored.restoreCheckpoint();
         }
         checkpoints.partitions().put(partition, stored);

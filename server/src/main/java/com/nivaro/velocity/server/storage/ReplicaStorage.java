@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.PartitionStorage;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.CheckpointCut;
 import com.nivaro.velocity.processor.RecordExpiry;
+import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.LogStorage;
 import com.nivaro.velocity.server.backup.BackupServer;
@@ -70,6 +71,14 @@ public final class ReplicaStorage implements PartitionStorage {
         threads.submitTask(threads.lookupPool, () -> {
             List<byte @Nullable []> values = stored.store().readRecords(keys);
             shardExecutor.execute(() -> callback.accept(values));
+        });
+    }
+
+    @Override
+    public void scanRecords(RecordScan scan, Runnable callback) {
+        threads.submitTask(threads.lookupPool, () -> {
+            stored.store().scanRecords(scan);
+            shardExecutor.execute(callback);
         });
     }
 

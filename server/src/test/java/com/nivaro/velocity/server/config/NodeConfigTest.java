@@ -123,21 +123,19 @@ final class NodeConfigTest {
             000000000001               | 000000000002               | cluster_id=
             node_id: 1                 | node_id: 2                 | node_id=1
             partition_count: 18        | partition_count: 9         | partition_count=18
-            user: string, page: string | page: string, user: string | another schema
             """)
     void refusesChangedIdentity(String original, String replacement, String expectedSetting) throws IOException {
         openDirectory(SETTINGS, SCHEMA);
-        assertThatThrownBy(() ->
-                        openDirectory(SETTINGS.replace(original, replacement), SCHEMA.replace(original, replacement)))
+        assertThatThrownBy(() -> openDirectory(SETTINGS.replace(original, replacement), SCHEMA))
                 .isInstanceOf(ConfigException.class)
                 .hasMessageContaining("was created with " + expectedSetting);
     }
 
     @Test
-    void acceptsNewAddressesAndReformattedSchema() throws IOException {
+    void acceptsNewAddressesAndAnotherSchemaFile() throws IOException {
         byte[] fingerprint = openDirectory(SETTINGS, SCHEMA);
-        String reformatted = "# A comment\n" + SCHEMA.replace("user: string,", "user:   'string',");
-        assertThat(openDirectory(SETTINGS.replace("7410", "7500"), reformatted)).isEqualTo(fingerprint);
+        String reordered = SCHEMA.replace("user: string, page: string", "page: string, user: string");
+        assertThat(openDirectory(SETTINGS.replace("7410", "7500"), reordered)).isEqualTo(fingerprint);
     }
 
     @Test

@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.PartitionStorage;
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.raft.LogEntry;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.LogStorage;
@@ -98,6 +99,15 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             List<byte @Nullable []> values = new ArrayList<>();
             keys.forEach(key -> values.add(files.checkpoint.records().get(ByteBuffer.wrap(key))));
             return () -> callback.accept(values);
+        });
+    }
+
+    @Override
+    public void scanRecords(RecordScan scan, Runnable callback) {
+        cluster.countEvent("record_scans");
+        runInBackground(5 * MILLISECOND, () -> {
+            files.checkpoint.scanRecords(scan);
+            return callback;
         });
     }
 

@@ -3,13 +3,16 @@ package com.nivaro.velocity.simulator.cluster;
 import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.CheckpointCut;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.raft.LogPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An installed checkpoint. Immutable, so that disks and backups can share it. */
@@ -30,6 +33,18 @@ record StoredCheckpoint(
         newSegments.add(new WindowSegment(List.copyOf(cut.windowChunks()), cut.windowExpiryTime()));
         newSegments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
         return new StoredCheckpoint(newPoint, cut.encodeMetadata(), newRecords, newSegments);
+    }
+
+    @SuppressWarnings("ByteBufferBackingArray")
+    void scanRecords(RecordScan scan) {
+        TreeMap<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
+        records.forEach((key, value) -> sorted.put(key.array(), value));
+        for (Map.Entry<byte[], byte[]> record :
+                sorted.tailMap(scan.getStartKey()).entrySet()) {
+            if (!scan.visitRecord(record.getKey(), record.getValue())) {
+                return;
+            }
+        }
     }
 
     RestoredCheckpoint restoreState(int partition, int partitionCount, long hashSeed) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.CheckpointCut;
 import com.nivaro.velocity.processor.RecordExpiry;
+import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.raft.LogPoint;
 import java.io.IOException;
@@ -136,6 +137,14 @@ public final class PartitionStore implements AutoCloseable {
     /** Returns the value of each key, or null where it is absent. Never waits for a checkpoint or a transfer. */
     public List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
         return callWithLock(storeLock.readLock(), current -> current.readRecords(keys));
+    }
+
+    /** Never waits for a checkpoint or a transfer. */
+    public void scanRecords(RecordScan scan) throws IOException {
+        callWithLock(storeLock.readLock(), current -> {
+            current.getDatabase().scanRecords(scan);
+            return true;
+        });
     }
 
     /**

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.RecordExpiry;
+import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.protocol.LittleEndian;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +13,7 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 
 /** One RocksDB database that is filled only by ingesting sorted files. Thread-safe, except for {@link #close}. */
@@ -74,6 +76,19 @@ final class RecordDatabase implements AutoCloseable {
     byte @Nullable [] readRecord(byte[] key) throws IOException {
         try {
             return database.get(key);
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    void scanRecords(RecordScan scan) throws IOException {
+        try (RocksIterator records = database.newIterator()) {
+            records.seek(scan.getStartKey());
+            while (records.isValid() && scan.visitRecord(records.key(), records.value())) {
+                records.next();
+            }
+            // A damaged block ends the iteration like the last record does.
+            records.status();
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
         }

@@ -1,0 +1,112 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Applies a new version of the schema, and the backfill of its aggregates. */
+final class SchemaApplier {
+    private final PartitionComponents components;
+    private final PartitionWindows windows;
+    private final ApplyProgress progress;
+    private final ByteWriter input = new ByteWriter();
+
+    SchemaApplier(PartitionComponents components) {
+        this.components = components;
+        windows = components.windows();
+        progress = components.progress();
+    }
+
+    static void writeSchemaCommand(Schema schema, ByteWriter entry) {
+        int prefixOffset = CommandType.SCHEMA.beginCommand(entry);
+        schema.getSource().write(entry.writeVarLong(schema.getVersion()));
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    /** Applies a {@link CommandType#SCHEMA}. */
+    void applySchema(ByteReader command) {
+        long version = command.readVarLong();
+        if (version != windows.getSchema().getVersion() + 1) {
+            throw new IllegalStateException("schema version=%d does not follow version=%d"
+                    .formatted(version, windows.getSchema().getVersion()));
+        }
+        Schema schema = windows.getSchema().resolveSuccessor(SchemaSource.read(command));
+        List<Coverage> existing = windows.listCoverages();
+        components.changeSchema(schema);
+        for (StreamDefinition stream : schema.getStreams()) {
+            for (KeyWindows key : windows.listWindows(stream.id())) {
+                for (Coverage coverage : key.getColumns().listCoverages()) {
+                    if (!existing.contains(coverage)) {
+                        coverage.recordAddition(progress.getOffset(), windows.getStatistics(stream.id()));
+                    }
+                    if (schema.getSource().backfills()) {
+                        coverage.requestBackfill(progress.getLogTime());
+                    }
+                }
+                announceCoverage(key);
+            }
+        }
+    }
+
+    /** Applies a {@link CommandType#BACKFILL}. Each column takes only the events that it lacks, so a repeat does nothing. */
+    void applyBackfill(ByteReader command, EventAggregator aggregator) {
+        StreamDefinition stream = windows.getSchema().getStreams().get(command.readVarInt());
+        byte[] previousKey = command.readSizedBytes();
+        Predicate<Coverage> continuesHere = coverage ->
+                coverage.isBackfilling() && Arrays.compareUnsigned(coverage.getBackfilledKey(), previousKey) >= 0;
+        FieldValues values = new FieldValues(stream.fields());
+        long logTime = progress.getLogTime();
+        while (command.readBoolean()) {
+            byte[] recordKey = command.readSizedBytes();
+            EventRecord event = EventRecord.decode(command.readSizedBytes());
+            aggregator.backfillEvent(
+                    recordKey,
+                    event.time(),
+                    event.loadFields(values),
+                    coverage -> continuesHere.test(coverage)
+                            && !coverage.includesEvent(recordKey, event.offset())
+                            && event.time() > coverage.getCutoff(logTime));
+        }
+        byte[] lastKey = command.readSizedBytes();
+        long passedEventCount = command.readVarLong();
+        boolean isLast = Arrays.equals(lastKey, Coverage.AFTER_ALL_KEYS);
+        for (KeyWindows key : windows.listWindows(stream.id())) {
+            List<Coverage> advancing = key.getColumns().listCoverages().stream()
+                    .filter(continuesHere)
+                    .filter(coverage -> Arrays.compareUnsigned(coverage.getBackfilledKey(), lastKey) < 0)
+                    .toList();
+            advancing.forEach(coverage -> coverage.advanceBackfill(lastKey, passedEventCount));
+            if (isLast && !advancing.isEmpty()) {
+                advancing.forEach(coverage -> coverage.completeBackfill(logTime, findDeletedTime(stream)));
+                announceCoverage(key);
+            }
+        }
+    }
+
+    /** Returns the time up to which the stream's retention may have deleted events. */
+    private long findDeletedTime(StreamDefinition stream) {
+        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), progress.getLogTime())
+                ? progress.getLogTime() - stream.retentionMillis()
+                : EventStatistics.NO_TIME;
+    }
+
+    /**
+     * A secondary key's holders get the announcement as a delta, and so after the deltas that it describes. It is sent
+     * even if empty: a current read then waits for the new version, and cannot show a dropped aggregate that lacks events.
+     */
+    private void announceCoverage(KeyWindows key) {
+        List<Coverage> coverages = key.getColumns().listCoverages();
+        if (key.getDefinition().index() == 0) {
+            coverages.forEach(coverage -> coverage.recordMissingTime(0, coverage.getOwnMissingTime()));
+        } else {
+            input.clear();
+            key.writeCoverageInput(components.outbox().getPartition(), input);
+            components.outbox().broadcastDelta(progress.getOffset(), input);
+        }
+    }
+}

@@ -1,0 +1,164 @@
+package com.nivaro.velocity.processor.schema;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rules under which a version of a schema follows another. Stored events, logged commands and requests in flight
+ * must keep their meaning, so an id is never reused and whatever was valid stays valid.
+ */
+final class Compatibility {
+    private Compatibility() {}
+
+    /** Returns {@code members} in the order of their ids: those of {@code previousNames}, which must remain, then new ones. */
+    static List<YamlValue> sortById(
+            YamlValue parent, String noun, List<YamlValue> members, List<String> previousNames) {
+        List<String> names = members.stream().map(YamlValue::name).toList();
+        for (String name : previousNames) {
+            if (!names.contains(name)) {
+                throw parent.createError(
+                        "%s %s cannot be removed or renamed: stored data refers to it".formatted(noun, name));
+            }
+        }
+        return members.stream()
+                .sorted(Comparator.comparingInt(member -> findId(previousNames, member.name(), Integer.MAX_VALUE)))
+                .toList();
+    }
+
+    /** Parses parameters or state fields. {@code previous} is null if {@code parent} is new. */
+    static List<FieldDefinition> parseFields(
+            YamlValue parent, String section, boolean mutable, @Nullable List<FieldDefinition> previous) {
+        List<FieldDefinition> fields = new ArrayList<>();
+        String noun = mutable ? "state field" : "parameter";
+        for (YamlValue declaration : sortById(parent, noun, parent.getMembersOf(section), listNames(previous))) {
+            fields.add(FieldParser.parseField(declaration, fields.size(), mutable));
+            requireCompatibleField(declaration, fields.getLast(), previous);
+        }
+        return List.copyOf(fields);
+    }
+
+    static List<String> listNames(@Nullable List<FieldDefinition> fields) {
+        return fields == null
+                ? List.of()
+                : fields.stream().map(FieldDefinition::name).toList();
+    }
+
+    /** Like {@link #requireCompatibleField}. Aggregates have counted the default of an event's field, so it is fixed. */
+    static void requireCompatibleEventField(
+            YamlValue declaration, FieldDefinition field, @Nullable List<FieldDefinition> previous) {
+        requireCompatibleField(declaration, field, previous);
+        if (previous != null && field.id() < previous.size() && !field.hasSameDefault(previous.get(field.id()))) {
+            throw declaration.createError("default cannot change: stored events and their aggregates use it");
+        }
+    }
+
+    static void requireCompatibleRetention(YamlValue stream, long retentionMillis, StreamDefinition previous) {
+        YamlValue reference = Objects.requireNonNullElse(stream.findMember("retention"), stream);
+        boolean hasRetention = retentionMillis != StreamDefinition.NO_RETENTION;
+        if (hasRetention && !previous.hasRetention()) {
+            throw reference.createError(
+                    "cannot be added to an existing stream: events without a time could be stored twice");
+        }
+        if (previous.hasRetention() && (!hasRetention || retentionMillis > previous.retentionMillis())) {
+            throw reference.createError(
+                    "the retention of %d ms can only shrink: a deleted event would be accepted again"
+                            .formatted(previous.retentionMillis()));
+        }
+    }
+
+    /** Gives {@code keys} the ids of {@code previous}. A key that is gone keeps its id and has no aggregates. */
+    static List<KeyDefinition> mergeKeys(YamlValue stream, List<KeyDefinition> keys, StreamDefinition previous) {
+        if (!keys.getFirst().name().equals(previous.getPrimaryKey().name())) {
+            throw stream.getMember("primary_key")
+                    .createError("cannot change from %s: it identifies and partitions the stored events"
+                            .formatted(previous.getPrimaryKey().name()));
+        }
+        List<String> names = previous.keys().stream().map(KeyDefinition::name).toList();
+        List<KeyDefinition> merged = new ArrayList<>();
+        previous.keys().forEach(key -> merged.add(key.withAggregates(List.of())));
+        for (KeyDefinition key : keys) {
+            int index = names.indexOf(key.name());
+            if (index < 0) {
+                boolean hasOnlyNewFields = key.fields().stream()
+                        .allMatch(field -> field.id() >= previous.fields().size());
+                merged.add(new KeyDefinition(
+                        key.streamId(),
+                        merged.size(),
+                        key.name(),
+                        key.fields(),
+                        key.aggregates(),
+                        key.aggregateNames(),
+                        hasOnlyNewFields));
+            } else if (listNames(key.fields())
+                    .equals(listNames(merged.get(index).fields()))) {
+                merged.set(index, merged.get(index).withAggregates(key.aggregates()));
+            } else {
+                throw stream.getMember("aggregates")
+                        .getMember(key.name())
+                        .createError("the fields of a key cannot change from %s; use another name"
+                                .formatted(listNames(merged.get(index).fields())));
+            }
+        }
+        return List.copyOf(merged);
+    }
+
+    /** Parses the decisions in the order of their ids. One that is gone keeps its id, so that its outcomes replay. */
+    static List<DecisionDefinition> parseDecisions(
+            YamlValue stream, DecisionParser parser, List<DecisionDefinition> previous) {
+        List<String> names = previous.stream().map(DecisionDefinition::name).toList();
+        List<DecisionDefinition> merged = new ArrayList<>();
+        previous.forEach(decision -> merged.add(decision.toDropped()));
+        for (YamlValue declaration : stream.getMembersOf("decisions")) {
+            int id = names.indexOf(declaration.name());
+            if (id < 0) {
+                merged.add(parser.parseDecision(declaration, null));
+            } else {
+                merged.set(id, parser.parseDecision(declaration, previous.get(id)));
+            }
+        }
+        return List.copyOf(merged);
+    }
+
+    /** {@code previous} is null if the stream or the decision of {@code field} is new. */
+    private static void requireCompatibleField(
+            YamlValue declaration, FieldDefinition field, @Nullable List<FieldDefinition> previous) {
+        if (previous == null) {
+            return;
+        }
+        String cause = field.id() < previous.size() ? findUnsafeChange(previous.get(field.id()), field) : null;
+        if (field.id() >= previous.size() && field.required()) {
+            cause = "needs a default or optional: true, because it is new and existing clients do not send it";
+        }
+        if (cause != null) {
+            throw declaration.createError(cause);
+        }
+    }
+
+    private static @Nullable String findUnsafeChange(FieldDefinition before, FieldDefinition after) {
+        if (before.type() != after.type()) {
+            return "type cannot change from %s: stored values have it"
+                    .formatted(before.type().name().toLowerCase(Locale.ROOT));
+        }
+        if (before.sensitive() != after.sensitive()) {
+            return "sensitive cannot change: a stored value and its hash would differ";
+        }
+        if (before.mutable() != after.mutable()) {
+            return "cannot move between fields and mutable_fields";
+        }
+        if (before.required() != after.required() || before.hasDefault() != after.hasDefault()) {
+            return "cannot change between required, optional and having a default";
+        }
+        return after.min() > before.min() || after.max() < before.max()
+                ? "the range from min=%d to max=%d can only widen: stored values and retries may lie outside a narrower one"
+                        .formatted(before.min(), before.max())
+                : null;
+    }
+
+    private static int findId(List<String> names, String name, int fallback) {
+        return names.contains(name) ? names.indexOf(name) : fallback;
+    }
+}

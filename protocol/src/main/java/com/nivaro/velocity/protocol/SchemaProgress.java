@@ -1,0 +1,67 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.List;
+
+/**
+ * How far one replica is with the schema: the answer to {@code READ_SCHEMA_PROGRESS}.
+ *
+ * @param streams by id
+ */
+public record SchemaProgress(long version, List<Stream> streams) {
+    /** The {@code completionTime} of an aggregate that time alone does not complete, or whose sources are not known yet. */
+    public static final long NEVER = Long.MAX_VALUE;
+
+    /**
+     * One stream in one partition.
+     *
+     * @param eventCount since the stream was created
+     * @param timeSpanMillis from the earliest to the latest time of those events
+     * @param pendingEventCount the events that a running backfill has not passed
+     * @param keyCounts the keys with window state, by key index
+     */
+    public record Stream(
+            long eventCount,
+            long timeSpanMillis,
+            boolean isBackfilling,
+            long pendingEventCount,
+            List<Long> keyCounts,
+            List<IncompleteAggregate> incompleteAggregates) {
+        static Stream read(ByteReader reader) {
+            return new Stream(
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readBoolean(),
+                    reader.readVarLong(),
+                    reader.readList(ByteReader::readVarLong),
+                    reader.readList(IncompleteAggregate::read));
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeVarLong(eventCount)
+                    .writeVarLong(timeSpanMillis)
+                    .writeBoolean(isBackfilling)
+                    .writeVarLong(pendingEventCount);
+            writer.writeList(keyCounts, (count, out) -> out.writeVarLong(count));
+            writer.writeList(incompleteAggregates, IncompleteAggregate::write);
+        }
+    }
+
+    /** An aggregate that lacks events. Its window excludes them from about {@code completionTime}, in epoch milliseconds. */
+    public record IncompleteAggregate(String keyName, String name, long completionTime) {
+        static IncompleteAggregate read(ByteReader reader) {
+            return new IncompleteAggregate(reader.readString(), reader.readString(), reader.readVarLong());
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeString(keyName).writeString(name).writeVarLong(completionTime);
+        }
+    }
+
+    public static SchemaProgress read(ByteReader reader) {
+        return new SchemaProgress(reader.readVarLong(), reader.readList(Stream::read));
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeVarLong(version).writeList(streams, Stream::write);
+    }
+}
