@@ -65,3 +65,13 @@ on an idle partition once the shortage is over, so the rest is freed with the ne
 
 Open: connections get no fair share of CPU. While 24 connections pipelined 20,000 status requests each, another client's status
 request failed after about 1 s. And an owner that is short of disk or memory refuses writes instead of handing over.
+
+## A native leak in checkpoint transfers
+
+The `CheckpointTransfer` fuzz target reached libFuzzer's 3 GB limit after 20 s with a 1 GiB heap. Without Jazzer and with a 128 MiB heap,
+the resident size grew from 0.2 to 3.3 GB in 12,000 inputs, one transfer block each. The sender read an `O_DIRECT` channel into a
+heap buffer. For that, JDK 25.0.3 takes a temporary buffer from its cache, drops it without freeing it if it is not aligned, and allocates
+another (`sun.nio.ch.Util.getTemporaryAlignedDirectBuffer`). So a sender could leak as much memory as it sent, outside every budget.
+
+Each block is now read into aligned memory of a confined arena, and the same loop stays at 0.23 GB. A direct `ByteBuffer` per block would
+be freed only by a garbage collection. The log already used aligned direct buffers.

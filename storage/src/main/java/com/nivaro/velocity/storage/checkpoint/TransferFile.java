@@ -8,13 +8,14 @@ import com.nivaro.velocity.storage.wal.DirectFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
-import java.nio.ByteBuffer;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -111,12 +112,14 @@ record TransferFile(String name, long byteCount) {
 
     /** Requests a whole block even at the end of the file, because direct I/O needs an aligned length. */
     private byte[] readBlock(FileChannel content, long offset) throws IOException {
-        byte[] block = new byte[TransferStream.BLOCK_BYTES];
         int length = getBlockBytes(offset);
-        if (content.read(ByteBuffer.wrap(block), offset) < length) {
-            throw new EOFException("%s is shorter than byteCount=%d".formatted(name, byteCount));
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment block = arena.allocate(TransferStream.BLOCK_BYTES, DirectFiles.BLOCK_BYTES);
+            if (content.read(block.asByteBuffer(), offset) < length) {
+                throw new EOFException("%s is shorter than byteCount=%d".formatted(name, byteCount));
+            }
+            return block.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE);
         }
-        return length == block.length ? block : Arrays.copyOf(block, length);
     }
 
     /** Identifies a block well enough to skip it; the CRC that protects a message would not. */

@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
 /** File access that bypasses the page cache where the file system permits it. */
 public final class DirectFiles {
     /** The alignment of every buffer, file offset and length. */
-    static final int BLOCK_BYTES = 4096;
+    public static final int BLOCK_BYTES = 4096;
 
     private static final OpenOption DIRECT = findDirectOption();
 
     private DirectFiles() {}
 
-    /** Opens {@code path} with {@code O_DIRECT}, or without it on a file system that refuses it. */
+    /**
+     * Opens {@code path} with {@code O_DIRECT}, or without it on a file system that refuses it. Use only aligned native
+     * buffers with the channel: for a heap buffer, JDK 25.0.3 leaks a temporary buffer of the same size in each call.
+     */
     public static FileChannel openDirect(Path path, OpenOption... options) throws IOException {
         FileChannel channel = tryOpenDirect(path, options);
         return channel == null ? FileChannel.open(path, options) : channel;
