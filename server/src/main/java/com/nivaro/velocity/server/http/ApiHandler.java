@@ -29,9 +29,11 @@ final class ApiHandler {
 
     private final VelocityClient client;
     private final RouteAccess access;
+    private final HttpMetrics metrics;
     private final BooleanSupplier isServing;
 
-    ApiHandler(VelocityClient client, RouteAccess access, BooleanSupplier isServing) {
+    ApiHandler(VelocityClient client, RouteAccess access, HttpMetrics metrics, BooleanSupplier isServing) {
+        this.metrics = metrics;
         this.client = client;
         this.access = access;
         this.isServing = isServing;
@@ -63,10 +65,17 @@ final class ApiHandler {
                         Problem.createMethodNotAllowed(request.method(), allowedMethods), allowedMethods));
             }
             target.requireKnownParameters(route.getParameterNames());
-            return callRoute(route, target, request.headers(), body, caller);
+            long startNanos = System.nanoTime();
+            CompletableFuture<?> call = callRoute(route, target, request.headers(), body, caller);
+            metrics.timeCall(route, startNanos, call);
+            return call;
         } catch (RuntimeException exception) {
             return CompletableFuture.failedFuture(exception);
         }
+    }
+
+    void countResponse(Object result) {
+        metrics.countResponse(result);
     }
 
     private CompletableFuture<?> callRoute(
@@ -93,6 +102,14 @@ final class ApiHandler {
                                 ErrorCode.NOT_FOUND, "the decision has no outcome for this idempotency key")));
             case READ_OUTCOMES -> readOutcomes(path.get(3), target);
             case STATUS -> client.getStatusAsync(target.getTimeout(STATUS_TIMEOUT_MILLIS));
+            case METRICS -> metrics.scrapeAsync();
+            case LIST_STREAMS ->
+                CompletableFuture.completedFuture(
+                        client.isClusterKnown()
+                                ? StreamList.describeStreams(client.getSchema())
+                                : Problem.of(ErrorCode.NO_QUORUM, "this node has not loaded the schema yet"));
+            case OPENAPI -> CompletableFuture.completedFuture(StaticDocuments.OPENAPI);
+            case STATUS_PAGE -> CompletableFuture.completedFuture(StaticDocuments.STATUS_PAGE);
             case HEALTH -> CompletableFuture.completedFuture(Map.of("status", "ok"));
             case READINESS ->
                 CompletableFuture.completedFuture(
@@ -126,6 +143,9 @@ final class ApiHandler {
         Batch<RequestBodies.KeyRead> reads = new Batch<>(body, "keys", RequestBodies::readKeyRead);
         ReadOptions options = target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.getSize());
         return reads.callForEach(read -> {
+            if (read.readsState()) {
+                return client.readStateAsync(stream, read.keyName(), read.keyValue(), options);
+            }
             String eventId = read.eventId();
             return eventId == null
                     ? client.readAsync(stream, read.keyName(), read.keyValue(), options)

@@ -202,6 +202,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         body = new ByteWriter(0);
         executing = false;
         responding = true;
+        api.countResponse(result);
         ByteBuf response = HttpResponses.encodeResponse(context.alloc(), head, result, keepAlive);
         // Responses may use twice the limit, so that new bodies are refused before finished work is discarded.
         if (!countBufferedBytes(response.readableBytes(), 2 * budget.getLimitBytes())) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
@@ -68,6 +69,7 @@ public final class HttpGateway implements AutoCloseable {
                 zone,
                 tls,
                 security,
+                new MetricsRegistry(),
                 isServing,
                 new BufferBudget(bufferLimitBytes, TRANSFER_TIMEOUT));
     }
@@ -78,6 +80,7 @@ public final class HttpGateway implements AutoCloseable {
             String zone,
             @Nullable NodeTls tls,
             NodeSecurity security,
+            MetricsRegistry metrics,
             BooleanSupplier isServing,
             BufferBudget budget) {
         VelocityClient client = VelocityClient.builder()
@@ -98,7 +101,9 @@ public final class HttpGateway implements AutoCloseable {
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
                 .childHandler(new ConnectionInitializer(
-                        new ApiHandler(client, new RouteAccess(security), isServing), budget, tls))
+                        new ApiHandler(client, new RouteAccess(security), new HttpMetrics(metrics), isServing),
+                        budget,
+                        tls))
                 .bind(address)
                 .awaitUninterruptibly();
         HttpGateway gateway = new HttpGateway(client, group, bindFuture.channel());

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -28,19 +29,33 @@ final class HttpResponses {
     }
 
     static ByteBuf encodeResponse(ByteBufAllocator allocator, HttpRequest request, Object result, boolean keepAlive) {
+        if (result instanceof Document document) {
+            byte[] head = formatHead(
+                    "HTTP/1.1 200 OK\r\n" + document.headerLines(), request, keepAlive, document.body().length);
+            return request.method().equals(HttpMethod.HEAD)
+                    ? Unpooled.wrappedBuffer(head)
+                    : Unpooled.wrappedBuffer(head, document.body());
+        }
         Object document = result instanceof ApiHandler.MethodNotAllowed refusal ? refusal.problem() : result;
         ByteBuf response =
                 allocator.ioBuffer(MAX_HEAD_BYTES + TYPICAL_BODY_BYTES).writerIndex(MAX_HEAD_BYTES);
         ResultJson.write(document, new ByteBufOutputStream(response));
         int contentLength = response.writeByte('\n').writerIndex() - MAX_HEAD_BYTES;
-        // A cache between the caller and the node would serve a stale answer without its label.
-        byte[] head = ((document instanceof Problem problem ? formatProblemHead(problem, result) : SUCCESS_HEAD)
-                        + formatConnectionHeader(request, keepAlive)
-                        + "cache-control: no-store\r\ncontent-length: " + contentLength + "\r\n\r\n")
-                .getBytes(US_ASCII);
+        byte[] head = formatHead(
+                document instanceof Problem problem ? formatProblemHead(problem, result) : SUCCESS_HEAD,
+                request,
+                keepAlive,
+                contentLength);
         int headOffset = MAX_HEAD_BYTES - head.length;
         int endOffset = request.method().equals(HttpMethod.HEAD) ? MAX_HEAD_BYTES : response.writerIndex();
         return response.setBytes(headOffset, head).setIndex(headOffset, endOffset);
+    }
+
+    private static byte[] formatHead(String firstLines, HttpRequest request, boolean keepAlive, int contentLength) {
+        // A cache between the caller and the node would serve a stale answer without its label.
+        return (firstLines + formatConnectionHeader(request, keepAlive) + "cache-control: no-store\r\ncontent-length: "
+                        + contentLength + "\r\n\r\n")
+                .getBytes(US_ASCII);
     }
 
     private static String formatProblemHead(Problem problem, Object result) {

@@ -5,6 +5,8 @@ import com.nivaro.velocity.client.ReadAnswer;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import io.netty.handler.codec.http.HttpMethod;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +25,14 @@ record Problem(
         @Nullable ReadAnswer readAnswer) {
     private static final Logger LOGGER = LoggerFactory.getLogger(Problem.class);
 
+    private static final String INTERNAL_ERROR = "internal_error";
+    private static final String METHOD_NOT_ALLOWED = "method_not_allowed";
+
+    static final List<String> CODES = Stream.concat(
+                    Stream.of(ErrorCode.values()).map(ErrorCode::getExternalName),
+                    Stream.of(INTERNAL_ERROR, METHOD_NOT_ALLOWED))
+            .toList();
+
     static Problem of(ErrorCode code, String detail) {
         return new Problem(
                 code.getHttpStatus(),
@@ -38,7 +48,7 @@ record Problem(
             return of(exception.getCode(), String.valueOf(exception.getMessage()));
         }
         LOGGER.error("an HTTP request failed unexpectedly", failure);
-        return new Problem(500, "internal_error", "unexpected failure; see the node's log", true, true, null);
+        return new Problem(500, INTERNAL_ERROR, "unexpected failure; see the node's log", true, true, null);
     }
 
     static Problem createMissingEvent(ReadAnswer answer) {
@@ -55,7 +65,7 @@ record Problem(
     static Problem createMethodNotAllowed(HttpMethod method, String allowedMethods) {
         return new Problem(
                 405,
-                "method_not_allowed",
+                METHOD_NOT_ALLOWED,
                 "method %s is not allowed; use %s".formatted(method, allowedMethods),
                 false,
                 false,

@@ -29,9 +29,9 @@ final class RequestBodies {
         }
     }
 
-    /** One element of the POST form of reads: a stored event if {@code eventId} is set, otherwise aggregates. */
+    /** One element of the POST form of reads: a stored event if {@code eventId} is set, the key's state, or aggregates. */
     record KeyRead(
-            String keyName, String keyValue, @Nullable String eventId) {}
+            String keyName, String keyValue, @Nullable String eventId, boolean readsState) {}
 
     private RequestBodies() {}
 
@@ -70,10 +70,18 @@ final class RequestBodies {
     static KeyRead readKeyRead(StrictJsonReader json) {
         Map<String, Object> members = json.readObject("key", name -> switch (name) {
             case "key_name", "key_value", "event_id" -> json.readString(name);
-            default -> throw createUnknownMemberError(name, "key_name, key_value, event_id");
+            case "state" -> json.readBoolean(name);
+            default -> throw createUnknownMemberError(name, "key_name, key_value, event_id, state");
         });
+        boolean readsState = members.get("state") instanceof Boolean flag && flag;
+        if (readsState && members.containsKey("event_id")) {
+            throw StrictJsonReader.createInputError("members 'state' and 'event_id' exclude each other");
+        }
         return new KeyRead(
-                getString(members, "key_name"), getString(members, "key_value"), (String) members.get("event_id"));
+                getString(members, "key_name"),
+                getString(members, "key_value"),
+                (String) members.get("event_id"),
+                readsState);
     }
 
     static DecisionRequest readDecision(StrictJsonReader json, String decision, String idempotencyKey) {

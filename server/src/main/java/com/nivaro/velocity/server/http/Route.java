@@ -16,6 +16,10 @@ enum Route {
     FIND_OUTCOME(HttpMethod.GET, "/v1/streams/*/decisions/*/outcomes/*", "min_position max_staleness_ms"),
     READ_OUTCOMES(HttpMethod.GET, "/v1/streams/*/outcomes", "after limit min_position max_staleness_ms"),
     STATUS(HttpMethod.GET, "/v1/status", ""),
+    METRICS(HttpMethod.GET, "/metrics", ""),
+    LIST_STREAMS(HttpMethod.GET, "/v1/streams", ""),
+    OPENAPI(HttpMethod.GET, "/openapi.json", ""),
+    STATUS_PAGE(HttpMethod.GET, "/", ""),
     HEALTH(HttpMethod.GET, "/healthz", ""),
     READINESS(HttpMethod.GET, "/readyz", "");
 

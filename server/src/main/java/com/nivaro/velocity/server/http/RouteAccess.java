@@ -28,11 +28,14 @@ final class RouteAccess {
         return switch (route) {
             // Load balancers and orchestrators probe without credentials, and learn one bit.
             case HEALTH, READINESS -> Access.PUBLIC;
+            // A browser cannot send a credential for the page itself, which is static and holds nothing of the cluster.
+            case STATUS_PAGE -> Access.PUBLIC;
+            case OPENAPI -> Access.AUTHENTICATED;
             case APPEND, APPEND_BATCH -> Access.APPEND_TO_STREAM;
             case READ_KEY, READ_KEYS, READ_EVENT, READ_STATE, READ_OUTCOMES -> Access.READ_STREAM;
             case DECIDE -> Access.DECIDE_ON_STREAM;
             case FIND_OUTCOME -> Access.READ_STREAM_OUTCOME;
-            case STATUS -> Access.READ_ANY_STREAM;
+            case STATUS, METRICS, LIST_STREAMS -> Access.READ_ANY_STREAM;
             default -> Access.ADMINISTER_CLUSTER;
         };
     }

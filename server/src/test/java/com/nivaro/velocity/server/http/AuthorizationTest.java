@@ -82,10 +82,10 @@ class AuthorizationTest {
 
     /** Pins the lists, so that weakening a requirement takes a change here too. */
     @Test
-    void onlyProbesArePublicAndOperatorRequestsNeedAdmin() {
+    void onlyProbesAndTheStaticPageArePublicAndOperatorRequestsNeedAdmin() {
         assertThat(EnumSet.allOf(Route.class))
                 .filteredOn(route -> RouteAccess.getAccess(route) == Access.PUBLIC)
-                .containsExactly(Route.HEALTH, Route.READINESS);
+                .containsExactly(Route.STATUS_PAGE, Route.HEALTH, Route.READINESS);
         assertThat(EnumSet.allOf(FrameType.class)).noneMatch(type -> FrameAccess.getAccess(type) == Access.PUBLIC);
         assertThat(List.of(FrameType.CHECKPOINT, FrameType.ACCEPT_DATA_LOSS))
                 .allMatch(type -> FrameAccess.getAccess(type) == Access.ADMINISTER_CLUSTER);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.SecurityConfig;
+import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,6 +39,7 @@ class HttpProtocolTest {
                 "a",
                 null,
                 security,
+                new MetricsRegistry(),
                 () -> true,
                 new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60)));
         http = new RawHttpConnection(gateway.getAddress().getPort());
@@ -154,6 +156,7 @@ class HttpProtocolTest {
                         "a",
                         null,
                         security,
+                        new MetricsRegistry(),
                         () -> true,
                         budget);
                 RawHttpConnection slow =

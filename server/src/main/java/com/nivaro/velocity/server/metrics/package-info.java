@@ -1,0 +1,5 @@
+/** A node's Prometheus metrics; see {@code docs/monitoring.md}. No label holds text from a request. */
+@NullMarked
+package com.nivaro.velocity.server.metrics;
+
+import org.jspecify.annotations.NullMarked;
