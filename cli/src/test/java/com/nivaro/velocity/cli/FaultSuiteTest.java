@@ -4,11 +4,13 @@ import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 
 /** A short run of the fault suite. Without a zone lab it has no network faults. */
+@Tag("extended")
 class FaultSuiteTest {
     @TempDir
     Path directory;

@@ -41,12 +41,14 @@ import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Node processes with TLS on loopback. The tests share one cluster, and each leaves it serving. */
+@Tag("extended")
 final class TlsTest {
     private static final String STREAM = "transactions";
     private static final String NODE_HOST = "127.0.0.1";
