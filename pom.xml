@@ -10,6 +10,8 @@
   <modules>
     <module>protocol</module>
     <module>client</module>
+    <module>ingest</module>
+    <module>connector-kafka</module>
     <module>raft</module>
     <module>processor</module>
     <module>storage</module>
@@ -25,6 +27,7 @@
 
   <properties>
     <excluded.test.tags>extended</excluded.test.tags>
+    <kafka.version>4.4.0</kafka.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Records carry encoded byte arrays that are never compared or copied; Netty reports failures to its pipeline. -->

@@ -19,6 +19,11 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>com.nivaro.velocity</groupId>
+      <artifactId>velocity-connector-kafka</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
@@ -46,6 +51,7 @@
         <configuration>
           <systemPropertyVariables>
             <velocity.home>${project.basedir}/..</velocity.home>
+            <org.slf4j.simpleLogger.log.org.apache.kafka>error</org.slf4j.simpleLogger.log.org.apache.kafka>
           </systemPropertyVariables>
           <environmentVariables>
             <!-- Nodes that live for seconds start faster without the optimizing compiler. -->
@@ -57,6 +63,18 @@
   </build>
 
   <profiles>
+    <!-- The broker that KafkaConnectorTest starts. No other build downloads it. -->
+    <profile>
+      <id>extended</id>
+      <dependencies>
+        <dependency>
+          <groupId>org.apache.kafka</groupId>
+          <artifactId>kafka_2.13</artifactId>
+          <version>${kafka.version}</version>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
     <!-- Collects every runtime jar in the directory that bin/velocity names. -->
     <profile>
       <id>jars</id>

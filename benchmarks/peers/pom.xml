@@ -8,9 +8,6 @@
     <relativePath>../../pom.xml</relativePath>
   </parent>
   <artifactId>velocity-peers</artifactId>
-  <properties>
-    <kafka.version>4.4.0</kafka.version>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>com.nivaro.velocity</groupId>

@@ -32,6 +32,8 @@ import picocli.CommandLine.ScopeType;
             AppendCommand.class,
             GetCommand.class,
             DecideCommand.class,
+            ImportCommand.class,
+            ConnectCommand.class,
             StatusCommand.class,
             SchemaCommand.class,
             CheckpointCommand.class,

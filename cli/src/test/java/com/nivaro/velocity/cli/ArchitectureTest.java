@@ -41,12 +41,14 @@ class ArchitectureTest {
         "protocol, protocol",
         "client, protocol",
         "testkit, protocol client",
+        "ingest, protocol client",
+        "kafka, protocol client ingest",
         "raft, protocol",
         "processor, protocol",
         "engine, protocol raft processor",
         "storage, protocol raft processor",
         "server, protocol client raft processor engine storage",
-        "cli, protocol client processor server testkit"
+        "cli, protocol client processor server testkit ingest kafka"
     })
     void modulesDependOnlyOnTheListedModules(String module, String allowedModules) {
         noClasses()

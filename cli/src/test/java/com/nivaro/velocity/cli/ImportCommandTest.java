@@ -1,0 +1,171 @@
+package com.nivaro.velocity.cli;
+
+import static com.nivaro.velocity.cli.CommandResult.runCommand;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16LE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.testkit.cluster.Installation;
+import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A row that is read as the same event is a duplicate, so the cluster compares each variant with the clean file. */
+@Tag("extended")
+final class ImportCommandTest {
+    private static final String CARD = "4111111111111111";
+    private static final String HEADER = "id,card,merchant,amount\n";
+    private static final Path EXAMPLES =
+            Installation.findInstallation().homeDirectory().resolve("examples");
+
+    @TempDir
+    static Path directory;
+
+    @BeforeAll
+    static void startCluster() {
+        runCommand("cluster start --shards 1 --partitions 3", directory.resolve("cluster"))
+                .getOutput();
+    }
+
+    @AfterAll
+    static void deleteCluster() {
+        new LocalCluster(directory.resolve("cluster")).deleteCluster();
+    }
+
+    @Test
+    void readsSavedVariantsAsTheCleanFile() throws IOException {
+        String clean = Files.readString(EXAMPLES.resolve("transactions.csv"));
+        assertThat(importText(clean, UTF_8, "").getJson().get("applied_count").asInt())
+                .isEqualTo(4);
+        assertThat(runCommand("get transactions card " + CARD + " --event-id 000102", directory.resolve("cluster"))
+                        .getOutput())
+                .contains("Books, Maps & More", "1899", "1793611875000");
+        String tabSeparated = clean.replaceAll(",(?! )", "\t");
+        List<CommandResult> results = List.of(
+                importText("\ufeff" + clean.replace("\n", "\r\n"), UTF_8, ""),
+                importText("\ufeff" + tabSeparated, UTF_16LE, ""),
+                importText("\"Export\" of 2026\n\n" + tabSeparated.replace('\t', ';') + ";;;;\n", UTF_8, ""),
+                importText(
+                        clean.replace("id,time", " ID , Time").replace(",corner-store,", ", corner-store\u00a0,"),
+                        UTF_8,
+                        ""),
+                importText(clean.replace("2026-11-02T09:30:00Z", "1793611800"), UTF_8, " --time-unit s"),
+                importText(clean.replace("000101", "=\"000101\""), UTF_8, ""),
+                importText(
+                        clean.replace("card", "PAN").replace("\n", ",x\n"),
+                        ISO_8859_1,
+                        " --encoding ISO-8859-1 --column card=pan --ignore-unknown-columns"));
+        assertThat(results)
+                .allSatisfy(result -> assertThat(
+                                result.getJson().get("duplicate_count").asInt())
+                        .isEqualTo(4));
+    }
+
+    @Test
+    void importsJsonLinesOnce() throws IOException {
+        String clean = Files.readString(EXAMPLES.resolve("transactions.jsonl"));
+        assertThat(importText(clean, UTF_8, "").getJson().get("applied_count").asInt())
+                .isEqualTo(3);
+        String variant = "\ufeff"
+                + clean.replace("\n", "\r\n\r\n")
+                        .replace('"' + CARD + '"', CARD)
+                        .strip();
+        assertThat(importText(variant, UTF_16LE, "")
+                        .getJson()
+                        .get("duplicate_count")
+                        .asInt())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void reportsBadRowsByLineAndImportsTheOthers() throws IOException {
+        CommandResult result = importText(HEADER + """
+                b1,CARD,"two
+                lines",1
+                b2,4.11111E+15,m,1
+                b3,CARD,m,25.00
+                b4,m,1,CARD
+                b5,CARD,m,1,000
+                b1,CARD,other,1
+                b6,,m,1
+                b7,CARD,Café,1
+                b8,#N/A,m,1
+                b9,CARD,m,1
+                """.replace("CARD", CARD), ISO_8859_1, "");
+        assertRejections(
+                result,
+                2,
+                "4: card was saved as a floating-point",
+                "5: amount has a decimal",
+                "6: field amount",
+                "7: the row has 5 cells",
+                "8: ",
+                "9: field 'card' is required",
+                "10: merchant is not valid UTF-8",
+                "11: card is a spreadsheet error");
+    }
+
+    @Test
+    void reportsBadJsonLinesWithoutTheirValues() throws IOException {
+        CommandResult result = importText("""
+                {"id": "j1", "card": xCARD}
+                {"id": "j2", "card": "CARD", "merchant": "m", "amount": 1, "note": 1}
+                {"id": "j3", "card": 4.111111111111111e15, "merchant": "m", "amount": 1}
+                {"id": "j4", "card": "CARD", "merchant": "m", "amount": 1, "amount": 2}
+                {"id": "j5", "card": "CARD", "merchant": "m", "amount": 1, "time": 1793611800}
+                {"id": "j6", "card": "CARD", "merchant": "m", "amount": 1, "time": null}
+                """.replace("CARD", CARD), UTF_8, "");
+        assertRejections(
+                result,
+                1,
+                "1: malformed JSON",
+                "2: unknown member 'note'",
+                "3: member 'card' is a number with an exponent",
+                "4: member 'amount' occurs twice",
+                "5: time is before 1973");
+    }
+
+    @Test
+    void namesTheCauseWhenTheFileCannotBeRead() throws IOException {
+        assertThat(importText("u1," + CARD + ",m,1\n", UTF_8, "").getError())
+                .contains("no CSV header")
+                .doesNotContain(CARD);
+        assertThat(importText("id,pan,merchant,amount\n", UTF_8, "").getError()).contains("no column 'card'");
+        assertThat(importText("timestamp," + HEADER, UTF_8, "").getError()).contains("[timestamp]");
+        assertThat(importText("[{\"id\": 1}]", UTF_8, "").getError()).contains("JSON array");
+        assertThat(importText(HEADER, UTF_16LE, "").getError()).contains("--encoding");
+        assertThat(importText(HEADER + "u1,c,m,1\nu2,c,\"m,1\nu3,c,m,1\n", UTF_8, "")
+                        .getError())
+                .contains("after line 2", "unclosed quote", "1 applied");
+        assertThat(importText("{" + " ".repeat(1 << 20), UTF_8, "").getError()).contains("line 1 exceeds the limit");
+    }
+
+    private static void assertRejections(CommandResult result, int appliedCount, String... expectedPrefixes) {
+        assertThat(result.exitStatus()).isOne();
+        assertThat(result.output()).doesNotContain(CARD);
+        JsonNode summary = JsonMapper.shared().readTree(result.output());
+        assertThat(summary.get("applied_count").asInt()).isEqualTo(appliedCount);
+        assertThat(summary.get("rejections").values())
+                .map(rejection ->
+                        rejection.get("line") + ": " + rejection.get("message").asString())
+                .zipSatisfy(
+                        List.of(expectedPrefixes),
+                        (actual, prefix) -> assertThat(actual).startsWith(prefix));
+    }
+
+    private static CommandResult importText(String text, Charset encoding, String options) throws IOException {
+        Path file = Files.writeString(directory.resolve("input"), text, encoding);
+        return runCommand("import transactions " + file + " --json" + options, directory.resolve("cluster"));
+    }
+}

@@ -1,0 +1,78 @@
+package com.nivaro.velocity.kafka;
+
+import java.net.InetSocketAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
+import org.apache.kafka.clients.producer.ProducerConfig;
+import org.apache.kafka.common.serialization.ByteArrayDeserializer;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The Kafka side of a connector.
+ *
+ * @param clientProperties given to the consumer, the dead-letter producer and the admin client
+ * @param metricsAddress where to serve Prometheus metrics, or null for nowhere
+ * @param stopsAtEnd whether to stop when the assigned partitions have no further record
+ */
+public record ConnectorOptions(
+        Map<String, String> clientProperties,
+        List<String> topics,
+        String groupId,
+        String deadLetterTopic,
+        @Nullable InetSocketAddress metricsAddress,
+        boolean stopsAtEnd) {
+    /** The settings on which the delivery guarantee depends. */
+    private static final Map<String, String> FIXED_PROPERTIES = Map.of(
+            ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",
+            ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
+            ProducerConfig.ACKS_CONFIG, "all");
+
+    public ConnectorOptions {
+        if (!clientProperties.containsKey(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)) {
+            throw new IllegalArgumentException("set --bootstrap-servers, or bootstrap.servers in --kafka-properties");
+        }
+        if (topics.contains(deadLetterTopic)) {
+            throw new IllegalArgumentException("--dead-letter-topic %s is also a --topic".formatted(deadLetterTopic));
+        }
+        for (Map.Entry<String, String> fixed : FIXED_PROPERTIES.entrySet()) {
+            String value = clientProperties.getOrDefault(fixed.getKey(), fixed.getValue());
+            if (!value.equals(fixed.getValue())) {
+                throw new IllegalArgumentException(
+                        "the Kafka property %s must be %s, not %s".formatted(fixed.getKey(), fixed.getValue(), value));
+            }
+        }
+    }
+
+    Map<String, Object> createConsumerConfig() {
+        Map<String, Object> config = createClientConfig();
+        config.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 2_000);
+        config.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
+        config.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
+        config.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
+        config.put(ConsumerConfig.VALUE_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);
+        return config;
+    }
+
+    Map<String, Object> createProducerConfig() {
+        Map<String, Object> config = createClientConfig();
+        config.put(ProducerConfig.KEY_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+        config.put(ProducerConfig.VALUE_SERIALIZER_CLASS_CONFIG, ByteArraySerializer.class);
+        return config;
+    }
+
+    Map<String, Object> createClientConfig() {
+        Map<String, Object> config = new HashMap<>(clientProperties);
+        config.putAll(FIXED_PROPERTIES);
+        return config;
+    }
+
+    /** Omits the client properties, which can hold passwords. */
+    @Override
+    public String toString() {
+        return "ConnectorOptions[topics=%s, groupId=%s]".formatted(topics, groupId);
+    }
+}

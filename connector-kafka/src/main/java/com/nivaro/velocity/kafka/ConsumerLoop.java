@@ -1,0 +1,165 @@
+package com.nivaro.velocity.kafka;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.ingest.AppendPipeline;
+import com.nivaro.velocity.ingest.IngestCounts;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.CommitFailedException;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RebalanceInProgressException;
+import org.apache.kafka.common.errors.RetriableException;
+
+/**
+ * Moves records from a consumer to an {@link AppendPipeline}, and commits an offset only when every earlier record is
+ * acknowledged or durable in the dead-letter topic. Confined to one thread, except for {@link #getStatus}.
+ */
+final class ConsumerLoop implements ConsumerRebalanceListener {
+    private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(2);
+    private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(100);
+    private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final DeadLetterWriter deadLetters;
+    private final RecordMapping mapping;
+    private final Duration drainTimeout;
+    private final ConnectorLog log;
+    private final AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline;
+    private final OffsetTracker offsets = new OffsetTracker();
+    private long nextCommitNanos = System.nanoTime();
+    private boolean isClosing;
+    private volatile ConnectorStatus status = new ConnectorStatus(new IngestCounts(0, 0, 0, 0), 0, 0, Set.of());
+
+    /** {@code drainTimeout} is how long a rebalance or a shutdown waits for the appends in flight. */
+    ConsumerLoop(
+            Consumer<byte[], byte[]> consumer,
+            DeadLetterWriter deadLetters,
+            RecordMapping mapping,
+            Function<Event, CompletableFuture<AppendResult>> appender,
+            Duration drainTimeout,
+            ConnectorLog log) {
+        this.consumer = consumer;
+        this.deadLetters = deadLetters;
+        this.mapping = mapping;
+        this.drainTimeout = drainTimeout;
+        this.log = log;
+        pipeline = new AppendPipeline<>(appender, deadLetters::sendRecord, log::writeLine);
+    }
+
+    /** Keeps polling while the pipeline is full, with every partition paused, so that an outage causes no rebalance. */
+    void pollRecords() {
+        pipeline.processOutcomes();
+        if (pipeline.isFull()) {
+            consumer.pause(consumer.assignment());
+        } else {
+            consumer.resume(consumer.paused());
+        }
+        ConsumerRecords<byte[], byte[]> records =
+                consumer.poll(pipeline.getPendingCount() > 0 ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
+        for (ConsumerRecord<byte[], byte[]> record : records) {
+            pipeline.addInput(record, DeadLetterWriter.getByteCount(record), () -> mapping.createEvent(record));
+        }
+        offsets.addBatch(records.count(), records.nextOffsets());
+        if (System.nanoTime() - nextCommitNanos >= 0) {
+            commitInBackground();
+        }
+        status = new ConnectorStatus(
+                pipeline.getCounts(), pipeline.getPendingCount(), pipeline.getRetryCount(), status.assignment());
+    }
+
+    /** Returns whether every record of the assigned partitions has a definite outcome. */
+    boolean isAtEnd() {
+        return pipeline.getPendingCount() == 0
+                && !status.assignment().isEmpty()
+                && status.assignment().stream()
+                        .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
+    }
+
+    ConnectorStatus getStatus() {
+        return status;
+    }
+
+    /** Waits for the appends in flight, and commits. Whatever remains is delivered again, to this or another consumer. */
+    IngestCounts drainAndCommit() {
+        long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
+        do {
+            pipeline.waitForOutcomes();
+        } while (pipeline.getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0);
+        try {
+            consumer.commitSync(prepareCommit(), COMMIT_TIMEOUT);
+        } catch (CommitFailedException | RebalanceInProgressException | RetriableException exception) {
+            logCommitFailure(exception);
+        }
+        return pipeline.getCounts();
+    }
+
+    /** Keeps the revocation that closing the consumer causes from waiting a second time, or after a failure. */
+    void prepareClose() {
+        isClosing = true;
+    }
+
+    @Override
+    public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        if (pipeline.isFull()) {
+            consumer.pause(partitions);
+        }
+        status = new ConnectorStatus(
+                status.counts(), status.pendingCount(), status.retryCount(), Set.copyOf(consumer.assignment()));
+        log.writeLine("assigned partitions: "
+                + status.assignment().stream()
+                        .map(TopicPartition::toString)
+                        .sorted()
+                        .toList());
+    }
+
+    @Override
+    public void onPartitionsRevoked(Collection<TopicPartition> partitions) {
+        if (!isClosing) {
+            drainAndCommit();
+        }
+        onPartitionsLost(partitions);
+    }
+
+    // Appends still in flight continue: each is applied once, whichever consumer's attempt arrives first.
+    @Override
+    public void onPartitionsLost(Collection<TopicPartition> partitions) {
+        offsets.removePartitions(partitions);
+        Set<TopicPartition> remaining = new HashSet<>(status.assignment());
+        remaining.removeAll(partitions);
+        status = new ConnectorStatus(status.counts(), status.pendingCount(), status.retryCount(), remaining);
+    }
+
+    private void commitInBackground() {
+        Map<TopicPartition, OffsetAndMetadata> committableOffsets = prepareCommit();
+        nextCommitNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
+        if (!committableOffsets.isEmpty()) {
+            consumer.commitAsync(committableOffsets, (_, exception) -> {
+                if (exception != null) {
+                    logCommitFailure(exception);
+                }
+            });
+        }
+    }
+
+    private Map<TopicPartition, OffsetAndMetadata> prepareCommit() {
+        deadLetters.waitUntilDurable();
+        return offsets.getCommittableOffsets(pipeline.getCounts().getTotalCount());
+    }
+
+    private void logCommitFailure(Exception exception) {
+        log.writeLine(
+                "an offset commit failed, so records may be delivered again as duplicates: " + exception.getMessage());
+    }
+}

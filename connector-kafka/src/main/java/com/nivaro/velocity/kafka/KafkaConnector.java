@@ -1,0 +1,95 @@
+package com.nivaro.velocity.kafka;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.ingest.IngestCounts;
+import io.prometheus.metrics.exporter.httpserver.HTTPServer;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+
+/** Opens the Kafka clients and the metrics server of one connector, runs its {@link ConsumerLoop} and closes them. */
+public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, ConnectorLog log) {
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(10);
+    private static final int CONNECT_TIMEOUT_MILLIS = 20_000;
+
+    /** Runs on the calling thread until {@code isStopRequested}, and returns after the last offset commit. */
+    public IngestCounts runConnector(
+            Function<Event, CompletableFuture<AppendResult>> appender, BooleanSupplier isStopRequested)
+            throws IOException, InterruptedException {
+        try {
+            Admin admin = Admin.create(options.createClientConfig());
+            try {
+                requireTopics(admin);
+                return consumeRecords(admin, appender, isStopRequested);
+            } finally {
+                admin.close(Duration.ZERO);
+            }
+        } catch (KafkaException exception) {
+            throw new IllegalStateException("Kafka: " + describeCauses(exception), exception);
+        }
+    }
+
+    private IngestCounts consumeRecords(
+            Admin admin, Function<Event, CompletableFuture<AppendResult>> appender, BooleanSupplier isStopRequested)
+            throws IOException {
+        try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(options.createProducerConfig());
+                KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(options.createConsumerConfig())) {
+            ConsumerLoop loop = new ConsumerLoop(
+                    consumer,
+                    new DeadLetterWriter(producer, options.deadLetterTopic()),
+                    mapping,
+                    appender,
+                    DRAIN_TIMEOUT,
+                    log);
+            InetSocketAddress metricsAddress = options.metricsAddress();
+            try (HTTPServer _ = metricsAddress == null
+                    ? null
+                    : new ConnectorMetrics(admin, options.groupId(), loop::getStatus).startServer(metricsAddress)) {
+                consumer.subscribe(options.topics(), loop);
+                while (!isStopRequested.getAsBoolean() && !(options.stopsAtEnd() && loop.isAtEnd())) {
+                    loop.pollRecords();
+                }
+                return loop.drainAndCommit();
+            } finally {
+                loop.prepareClose();
+            }
+        }
+    }
+
+    // A consumer of a misspelled topic, or with a wrong password, would wait silently.
+    private void requireTopics(Admin admin) throws InterruptedException {
+        for (String topic : Stream.concat(options.topics().stream(), Stream.of(options.deadLetterTopic()))
+                .toList()) {
+            try {
+                admin.describeTopics(List.of(topic), new DescribeTopicsOptions().timeoutMs(CONNECT_TIMEOUT_MILLIS))
+                        .allTopicNames()
+                        .get();
+            } catch (ExecutionException exception) {
+                throw new IllegalStateException(
+                        exception.getCause() instanceof UnknownTopicOrPartitionException
+                                ? "the Kafka topic %s does not exist".formatted(topic)
+                                : "cannot describe the Kafka topic %s; check the bootstrap servers and --kafka-properties: %s"
+                                        .formatted(topic, exception.getMessage()),
+                        exception);
+            }
+        }
+    }
+
+    private static String describeCauses(Throwable failure) {
+        Throwable cause = failure.getCause();
+        return failure.getMessage() + (cause == null ? "" : ": " + describeCauses(cause));
+    }
+}

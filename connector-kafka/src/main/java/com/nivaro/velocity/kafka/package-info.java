@@ -1,0 +1,5 @@
+/** Appends the records of Kafka topics to a stream; see docs/kafka.md. */
+@NullMarked
+package com.nivaro.velocity.kafka;
+
+import org.jspecify.annotations.NullMarked;

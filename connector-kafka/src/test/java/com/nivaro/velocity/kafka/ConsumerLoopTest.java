@@ -1,0 +1,130 @@
+package com.nivaro.velocity.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.ingest.AppendPipeline;
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.TimeFormat;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.MockConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+final class ConsumerLoopTest {
+    private static final TopicPartition PARTITION = new TopicPartition("charges", 0);
+    private static final AppendResult APPLIED = new AppendResult(null, 0, null, null, Map.of(), List.of(), null, null);
+    private static final String VALID = "{\"id\": 1}";
+    private static final EventFormat FORMAT = new EventFormat(
+            new SchemaDescriptor(
+                    1, List.of(new SchemaDescriptor.Stream("s", List.of(), List.of(), List.of(), List.of()))),
+            "s",
+            new TimeFormat(null, null),
+            null);
+
+    private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
+    private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest") {
+        @Override
+        public synchronized void commitAsync(
+                Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
+            offsets.forEach((partition, offset) -> committedOffsets.put(partition, offset.offset()));
+        }
+    };
+    private final MockProducer<byte[], byte[]> producer =
+            new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
+    private final List<CompletableFuture<AppendResult>> appends = new ArrayList<>();
+    private final ConsumerLoop loop = new ConsumerLoop(
+            consumer,
+            new DeadLetterWriter(producer, "dead"),
+            new RecordMapping(FORMAT, Map.of()),
+            _ -> {
+                appends.add(new CompletableFuture<>());
+                return appends.getLast();
+            },
+            Duration.ZERO,
+            _ -> {});
+    private long nextOffset;
+
+    @BeforeEach
+    void assignPartition() {
+        consumer.subscribe(List.of(PARTITION.topic()), loop);
+        consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
+        consumer.rebalance(List.of(PARTITION));
+    }
+
+    @Test
+    void commitsOnlyTheAcknowledgedPrefix() {
+        List.of(VALID, VALID, VALID).forEach(this::pollRecord);
+        appends.get(0).complete(APPLIED);
+        appends.get(2).complete(APPLIED);
+        loop.drainAndCommit();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+        appends.get(1).complete(APPLIED);
+        loop.drainAndCommit();
+        assertThat(committedOffsets).containsEntry(PARTITION, 3L);
+    }
+
+    @Test
+    void neverCommitsPastADeadLetterThatFailed() {
+        pollRecord("{");
+        Thread.ofVirtual().start(() -> {
+            while (!producer.errorNext(new TimeoutException("no broker"))) {
+                Thread.onSpinWait();
+            }
+        });
+        assertThatThrownBy(loop::drainAndCommit).hasMessageContaining("dead-letter topic dead");
+        assertThatThrownBy(loop::drainAndCommit).hasMessageContaining("no broker");
+        assertThat(committedOffsets).isEmpty();
+    }
+
+    @Test
+    void commitsOnRevocationAndNeverAfterIt() {
+        List.of(VALID, VALID).forEach(this::pollRecord);
+        appends.get(0).complete(APPLIED);
+        consumer.rebalance(List.of());
+        appends.get(1).complete(APPLIED);
+        loop.drainAndCommit();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void pausesWhileThePipelineIsFullAndThenResumes() {
+        while (consumer.paused().isEmpty()) {
+            pollRecord(VALID);
+        }
+        assertThat(appends).hasSize(AppendPipeline.MAX_PENDING_COUNT);
+        appends.forEach(append -> append.complete(APPLIED));
+        loop.pollRecords();
+        assertThat(consumer.paused()).isEmpty();
+    }
+
+    @Test
+    void refusesSettingsThatBreakTheGuarantee() {
+        Map<String, String> properties =
+                Map.of("bootstrap.servers", "broker:9092", "isolation.level", "read_uncommitted");
+        assertThatThrownBy(() -> new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false))
+                .hasMessageContaining("isolation.level must be read_committed");
+        assertThatThrownBy(() -> new RecordMapping(FORMAT, Map.of("id", "offset")))
+                .hasMessageContaining("--map id=offset");
+    }
+
+    private void pollRecord(String value) {
+        consumer.addRecord(new ConsumerRecord<>(PARTITION.topic(), 0, nextOffset++, null, value.getBytes(UTF_8)));
+        loop.pollRecords();
+    }
+}

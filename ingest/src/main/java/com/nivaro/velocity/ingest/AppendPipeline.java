@@ -1,0 +1,182 @@
+package com.nivaro.velocity.ingest;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a bounded window of appends in flight, retries each until its outcome is definite, and completes them in input
+ * order, so that the completed inputs are always a prefix. Confined to one thread, which polls the futures: the client's
+ * I/O thread runs no callback.
+ *
+ * @param <T> identifies an input to the rejection handler
+ */
+public final class AppendPipeline<T> {
+    public static final int MAX_PENDING_COUNT = 16_384;
+
+    private static final long MAX_PENDING_BYTES = 64L << 20;
+    private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+    private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long RETRY_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    private final Function<Event, CompletableFuture<AppendResult>> appender;
+    private final BiConsumer<T, VelocityException> rejectionHandler;
+    private final Consumer<String> log;
+    private final ArrayDeque<PendingAppend<T>> window = new ArrayDeque<>();
+    private long pendingBytes;
+    private long appliedCount;
+    private long duplicateCount;
+    private long declinedCount;
+    private long rejectedCount;
+    private long retryCount;
+    private long nextRetryNanos = System.nanoTime();
+    private long nextRetryLogNanos = nextRetryNanos;
+
+    private static final class PendingAppend<T> {
+        final T source;
+        final int byteCount;
+        final @Nullable Event event;
+        CompletableFuture<AppendResult> result;
+        boolean hadUnknownOutcome;
+
+        PendingAppend(T source, int byteCount, @Nullable Event event, CompletableFuture<AppendResult> result) {
+            this.source = source;
+            this.byteCount = byteCount;
+            this.event = event;
+            this.result = result;
+        }
+    }
+
+    public AppendPipeline(
+            Function<Event, CompletableFuture<AppendResult>> appender,
+            BiConsumer<T, VelocityException> rejectionHandler,
+            Consumer<String> log) {
+        this.appender = appender;
+        this.rejectionHandler = rejectionHandler;
+        this.log = log;
+    }
+
+    /** Returns whether the caller must stop reading input. It may still add the batch that it has read. */
+    public boolean isFull() {
+        return window.size() >= MAX_PENDING_COUNT || pendingBytes >= MAX_PENDING_BYTES;
+    }
+
+    /** Appends the event of {@code parser}, or rejects the input if that throws {@link VelocityException}. */
+    public void addInput(T source, int byteCount, Supplier<Event> parser) {
+        Event event = null;
+        CompletableFuture<AppendResult> result;
+        try {
+            event = parser.get();
+            result = appender.apply(event);
+        } catch (VelocityException rejection) {
+            result = CompletableFuture.failedFuture(rejection);
+        }
+        window.add(new PendingAppend<>(source, byteCount, event, result));
+        pendingBytes += byteCount;
+    }
+
+    /**
+     * Completes the inputs that have a definite outcome, up to the first that has none. Never blocks.
+     *
+     * @throws VelocityException if a refusal is not caused by the input, such as a revoked credential
+     */
+    public void processOutcomes() {
+        for (PendingAppend<T> first = window.peek(); first != null && first.result.isDone(); first = window.peek()) {
+            VelocityException failure = findFailure(first);
+            if (failure == null) {
+                countResult(first.result.resultNow());
+            } else if (failure.isRetryable()) {
+                retryFailedAppends(failure);
+                return;
+            } else {
+                rejectInput(first, failure);
+            }
+            pendingBytes -= window.remove().byteCount;
+        }
+    }
+
+    /** Sleeps for a millisecond, and then processes the outcomes that have arrived. */
+    public void waitForOutcomes() {
+        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+        processOutcomes();
+    }
+
+    public int getPendingCount() {
+        return window.size();
+    }
+
+    public long getRetryCount() {
+        return retryCount;
+    }
+
+    public IngestCounts getCounts() {
+        return new IngestCounts(appliedCount, duplicateCount, declinedCount, rejectedCount);
+    }
+
+    private void countResult(AppendResult result) {
+        if (result.isDuplicate()) {
+            duplicateCount++;
+        } else if (result.isDeclined()) {
+            declinedCount++;
+        } else {
+            appliedCount++;
+        }
+    }
+
+    private void rejectInput(PendingAppend<T> append, VelocityException failure) {
+        ErrorCode code = failure.getCode();
+        if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && code != ErrorCode.IDENTITY_CONFLICT) {
+            throw failure;
+        }
+        // Only a conflict proves that an earlier attempt was not applied (docs/guarantees.md).
+        rejectionHandler.accept(
+                append.source,
+                append.hadUnknownOutcome && code != ErrorCode.IDENTITY_CONFLICT
+                        ? new VelocityException(
+                                code, failure.getMessage() + "; an earlier attempt may have been applied")
+                        : failure);
+        rejectedCount++;
+    }
+
+    private void retryFailedAppends(VelocityException firstFailure) {
+        long nowNanos = System.nanoTime();
+        if (nowNanos - nextRetryNanos < 0) {
+            return;
+        }
+        nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+        if (nowNanos - nextRetryLogNanos >= 0) {
+            nextRetryLogNanos = nowNanos + RETRY_LOG_INTERVAL_NANOS;
+            log.accept("retrying after %s: %s"
+                    .formatted(firstFailure.getCode().getExternalName(), firstFailure.getMessage()));
+        }
+        for (PendingAppend<T> append : window) {
+            VelocityException failure = findFailure(append);
+            if (failure != null && failure.isRetryable() && append.event != null) {
+                append.hadUnknownOutcome |= failure.isOutcomeUnknown();
+                append.result = appender.apply(append.event);
+                retryCount++;
+            }
+        }
+    }
+
+    private static @Nullable VelocityException findFailure(PendingAppend<?> append) {
+        if (!append.result.isCompletedExceptionally()) {
+            return null;
+        }
+        Throwable failure = append.result.exceptionNow();
+        if (failure instanceof VelocityException refusal) {
+            return refusal;
+        }
+        throw new IllegalStateException("an append failed with " + failure, failure);
+    }
+}

@@ -1,0 +1,79 @@
+package com.nivaro.velocity.ingest.file;
+
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.JsonMapping;
+import java.io.IOException;
+import java.io.Reader;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads one JSON object per line. Unlike {@code BufferedReader.readLine}, it bounds the length of a line. */
+final class JsonLinesReader implements RowReader {
+    private final Reader input;
+    private final JsonMapping mapping;
+    private final char[] buffer = new char[MAX_ROW_LENGTH];
+    private int startIndex;
+    private int endIndex;
+    private long lineNumber;
+    private String line = "";
+
+    JsonLinesReader(Reader input, EventFormat format, ImportOptions options) {
+        this.input = input;
+        mapping = new JsonMapping(options.ignoresUnknownColumns());
+        List<String> columnNames = format.getColumnNames();
+        for (int column = 0; column < columnNames.size(); column++) {
+            mapping.addMember(options.getSourceName(columnNames.get(column)), column);
+        }
+    }
+
+    @Override
+    public boolean advanceRow() throws IOException {
+        while (readLine()) {
+            if (!line.isBlank()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    public long getLineNumber() {
+        return lineNumber;
+    }
+
+    @Override
+    public int getRowLength() {
+        return line.length();
+    }
+
+    @Override
+    public void readRow(@Nullable String[] row) {
+        mapping.readRow(line, row);
+    }
+
+    private boolean readLine() throws IOException {
+        lineNumber++;
+        int length = 0;
+        while (startIndex + length < endIndex || fillBuffer()) {
+            if (buffer[startIndex + length++] == '\n') {
+                break;
+            }
+        }
+        line = new String(buffer, startIndex, length).stripTrailing();
+        startIndex += length;
+        return length > 0;
+    }
+
+    /** Moves the unfinished line to the start of the buffer, and returns whether more input follows it. */
+    private boolean fillBuffer() throws IOException {
+        endIndex -= startIndex;
+        System.arraycopy(buffer, startIndex, buffer, 0, endIndex);
+        startIndex = 0;
+        if (endIndex == buffer.length) {
+            throw new IOException("line %d exceeds the limit of %d characters".formatted(lineNumber, MAX_ROW_LENGTH));
+        }
+        int count = input.read(buffer, endIndex, buffer.length - endIndex);
+        endIndex += Math.max(count, 0);
+        return count > 0;
+    }
+}

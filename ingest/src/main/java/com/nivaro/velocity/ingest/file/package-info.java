@@ -1,0 +1,5 @@
+/** Imports CSV and JSON Lines; see docs/import.md. */
+@NullMarked
+package com.nivaro.velocity.ingest.file;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,67 @@
+package com.nivaro.velocity.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.ingest.TimeFormat.EpochUnit;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
+import net.jqwik.api.constraints.LongRange;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+final class TimeFormatTest {
+    @Property(seed = "1")
+    void agreesWithTheStandardLibrary(
+            @ForAll @LongRange(max = 99_999_999_999L) long epochSecond,
+            @ForAll @IntRange(max = 999_999_999) int nanos,
+            @ForAll @IntRange(min = -720, max = 840) int offsetMinutes) {
+        Instant instant = Instant.ofEpochSecond(epochSecond, nanos);
+        String text =
+                instant.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes)).toString();
+        assertThat(new TimeFormat(null, null).parseMillis("time", text)).isEqualTo(instant.toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1793611800000,,",
+        "1793611800, S,",
+        "1793611800.000, S,",
+        "1793611800000000, US,",
+        "1793611800000000999, NS,",
+        "2026-11-02T09:30:00Z,,",
+        "2026-11-02t09:30z,,",
+        "2026-11-02T09:30:00.000000+00:00,,",
+        "2026-11-02 10:30:00+01,,",
+        "2026-11-02 04:30:00 -0500,, Asia/Tokyo",
+        "2026-11-02 09:30:00 UTC,,",
+        "2026-11-02 10:30:00,, Europe/Paris",
+        "2026-11-02,, -09:30"
+    })
+    void parsesEveryFormOfOneInstant(String text, EpochUnit unit, ZoneId zone) {
+        assertThat(new TimeFormat(unit, zone).parseMillis("time", text)).isEqualTo(1_793_611_800_000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "1793611800,,, --time-unit s",
+        "1793611800000000,,, --time-unit",
+        "1793611800000, S,, --time-unit",
+        "1.79361E+12,,, all its digits",
+        "11/02/2026 09:30,,, ISO 8601",
+        "2026-11-02T09,,, ISO 8601",
+        "2026-11-02T9:30:00Z,,, ISO 8601",
+        "2026-11-02 09:30:00 PM,, UTC, ISO 8601",
+        "2026-02-30T09:30:00Z,,, ISO 8601",
+        "2026-11-02T09:30:00,,, --time-zone",
+        "2026-10-25T02:30:00,, Europe/Paris, clock change"
+    })
+    void refusesAnAmbiguousTime(String text, EpochUnit unit, ZoneId zone, String expectedMessage) {
+        assertThatThrownBy(() -> new TimeFormat(unit, zone).parseMillis("time", text))
+                .hasMessageContaining(expectedMessage);
+    }
+}
