@@ -23,6 +23,7 @@ final class Backfiller implements ClientSession {
     private final ByteWriter answer = new ByteWriter();
     private long schemaVersion;
     private long requiredCheckpointIndex;
+    private long batchStartNanos;
     private boolean hasWork;
     private boolean isBatchRunning;
     private @Nullable BackfillBatch scannedBatch;
@@ -69,6 +70,7 @@ final class Backfiller implements ClientSession {
 
     @Override
     public ByteWriter getResponseBuffer() {
+        context.backfillPacer().recordCompletion(batchStartNanos, context.host().getMonotonicNanos());
         isBatchRunning = false;
         answer.clear();
         return answer;
@@ -89,7 +91,8 @@ final class Backfiller implements ClientSession {
         hasWork = batch != null;
         if (batch != null) {
             isBatchRunning = true;
-            context.backfillPacer().recordBatch(nowNanos);
+            context.backfillPacer().recordStart(nowNanos);
+            batchStartNanos = nowNanos;
             storage.scanRecords(batch, () -> scannedBatch = batch);
         }
     }

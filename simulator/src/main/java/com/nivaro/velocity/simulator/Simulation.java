@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 /** One run: a cluster, its clients and their history. A seed determines all of it. */
 final class Simulation implements AutoCloseable {
     private static final long LIVENESS_TIMEOUT_NANOS = 10_000 * MILLISECOND;
+    private static final long BACKFILL_TIMEOUT_NANOS = 2_000 * MILLISECOND;
 
     final SimulatedClients clients;
     final SimulatedCluster cluster;
@@ -47,14 +48,19 @@ final class Simulation implements AutoCloseable {
         workload = new Workload(clients, random.split());
     }
 
+    static Result runSeed(long seed, boolean hasMoves, Consumer<String> trace) {
+        return runSeed(seed, hasMoves, false, trace);
+    }
+
     /**
      * Runs random traffic and faults on a random cluster, then checks everything.
      *
      * @param hasMoves whether the cluster has spare machines, and its map changes during the faults
+     * @param hasSchemaChanges whether the schema changes during the faults, with backfills
      * @param trace gets a line for each fault, and after a failure for each exchange
      * @throws InvariantViolation if the run fails
      */
-    static Result runSeed(long seed, boolean hasMoves, Consumer<String> trace) {
+    static Result runSeed(long seed, boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         ClusterSettings settings = ClusterSettings.createRandom(random);
         if (hasMoves) {
@@ -62,7 +68,7 @@ final class Simulation implements AutoCloseable {
         }
         trace.accept(settings.toString());
         try (Simulation simulation = new Simulation(settings, random)) {
-            return simulation.runWithFaults(hasMoves, trace);
+            return simulation.runWithFaults(hasMoves, hasSchemaChanges, trace);
         } catch (InvariantViolation violation) {
             throw violation;
         } catch (RuntimeException exception) {
@@ -114,7 +120,28 @@ final class Simulation implements AutoCloseable {
         });
     }
 
-    private Result runWithFaults(boolean hasMoves, Consumer<String> trace) {
+    /** Owners log a version 250 ms after they learn of it, so traffic and a fault are aimed at that period. */
+    private void scheduleSchemaChanges(FaultInjector faults, long durationNanos) {
+        for (int count = 1 + random.nextInt(4); count > 0; count--) {
+            scheduler.schedule(random.nextLong(durationNanos - 600 * MILLISECOND), () -> {
+                cluster.getSchemas().commitVersion();
+                scheduler.schedule(250 * MILLISECOND, () -> workload.scheduleOperations(30, 300 * MILLISECOND));
+                scheduler.schedule(random.nextLong(250 * MILLISECOND, 550 * MILLISECOND), faults::injectFault);
+            });
+        }
+    }
+
+    /** Checks that the exchanges from {@code firstIndex} have no incomplete aggregate. */
+    private static void checkCompleteness(List<Exchange> exchanges, int firstIndex) {
+        for (Exchange exchange : exchanges.subList(firstIndex, exchanges.size())) {
+            if (exchange.response() instanceof Response.HasAggregates answer
+                    && !answer.aggregates().isComplete()) {
+                Invariant.LIVENESS.check(false, "an aggregate stays incomplete: " + exchange);
+            }
+        }
+    }
+
+    private Result runWithFaults(boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
         Consumer<String> timedTrace = line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line);
         FaultInjector faults = new FaultInjector(cluster, workload, random.split(), timedTrace);
         cluster.getNodes().forEach(node -> scheduler.schedule(random.nextLong(20 * MILLISECOND), node::start));
@@ -135,6 +162,9 @@ final class Simulation implements AutoCloseable {
         if (hasMoves) {
             scheduleMoves(moves, faults, durationNanos);
         }
+        if (hasSchemaChanges) {
+            scheduleSchemaChanges(faults, durationNanos);
+        }
         List<Exchange> exchanges = clients.getHistory().getExchanges();
         try {
             scheduler.runFor(durationNanos + 50 * MILLISECOND);
@@ -143,7 +173,13 @@ final class Simulation implements AutoCloseable {
             scheduler.runFor(50 * MILLISECOND);
             clients.setDelayProbability(0);
             waitUntil("every drained node is removed", moves::isIdle);
+            if (hasSchemaChanges) {
+                waitUntil("every node serves", cluster::isServing);
+                scheduler.runFor(BACKFILL_TIMEOUT_NANOS);
+            }
+            int firstCompleteIndex = hasSchemaChanges ? exchanges.size() : 0;
             auditHistory(faults.hadSlowClock());
+            checkCompleteness(exchanges, firstCompleteIndex);
         } catch (RuntimeException exception) {
             exchanges.forEach(exchange -> trace.accept(exchange.toString()));
             cluster.getNodes()

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.simulator;
 
 import com.nivaro.velocity.simulator.history.InvariantViolation;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -13,37 +14,43 @@ public final class SimulatorMain {
     private static final int MAX_FAILURE_COUNT = 10;
 
     private final boolean hasMoves;
+    private final boolean hasSchemaChanges;
     private final long endSeed;
     private final AtomicLong nextSeed;
     private final AtomicLong passedCount = new AtomicLong();
     private final Map<Long, InvariantViolation> failures = new ConcurrentSkipListMap<>();
     private final Map<String, Long> eventCounts = new ConcurrentSkipListMap<>();
 
-    private SimulatorMain(boolean hasMoves, long firstSeed, long seedCount) {
+    private SimulatorMain(boolean hasMoves, boolean hasSchemaChanges, long firstSeed, long seedCount) {
         this.hasMoves = hasMoves;
+        this.hasSchemaChanges = hasSchemaChanges;
         nextSeed = new AtomicLong(firstSeed);
         endSeed = firstSeed + seedCount;
     }
 
     public static void main(String[] allArguments) throws InterruptedException {
-        boolean hasMoves = allArguments.length > 0 && allArguments[0].equals("--moves");
-        String[] arguments = Arrays.copyOfRange(allArguments, hasMoves ? 1 : 0, allArguments.length);
+        List<String> remainingArguments = new ArrayList<>(List.of(allArguments));
+        boolean hasMoves = remainingArguments.remove("--moves");
+        boolean hasSchemaChanges = remainingArguments.remove("--schema-changes");
+        String[] arguments = remainingArguments.toArray(String[]::new);
         if (arguments.length == 0
                 || arguments.length > 3
                 || !Arrays.stream(arguments).allMatch(argument -> argument.matches("\\d{1,9}"))) {
-            System.err.println("usage: simulator/run [--moves] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
+            System.err.println(
+                    "usage: simulator/run [--moves] [--schema-changes] FIRST_SEED [SEED_COUNT [THREAD_COUNT]]");
             System.exit(2);
         }
         long firstSeed = Long.parseLong(arguments[0]);
         if (arguments.length == 1) {
-            System.out.println(
-                    Simulation.runSeed(firstSeed, hasMoves, System.out::println).eventCounts());
+            System.out.println(Simulation.runSeed(firstSeed, hasMoves, hasSchemaChanges, System.out::println)
+                    .eventCounts());
             return;
         }
         int threadCount = arguments.length == 3
                 ? Integer.parseInt(arguments[2])
                 : Runtime.getRuntime().availableProcessors();
-        boolean passed = new SimulatorMain(hasMoves, firstSeed, Long.parseLong(arguments[1])).runSeeds(threadCount);
+        boolean passed = new SimulatorMain(hasMoves, hasSchemaChanges, firstSeed, Long.parseLong(arguments[1]))
+                .runSeeds(threadCount);
         System.exit(passed ? 0 : 1);
     }
 
@@ -72,7 +79,7 @@ public final class SimulatorMain {
                 return;
             }
             try {
-                Simulation.runSeed(seed, hasMoves, _ -> {})
+                Simulation.runSeed(seed, hasMoves, hasSchemaChanges, _ -> {})
                         .eventCounts()
                         .forEach((name, count) -> eventCounts.merge(name, count, Long::sum));
                 passedCount.incrementAndGet();

@@ -10,22 +10,28 @@ import org.junit.jupiter.api.Test;
 class RandomFaultsTest {
     private static final int SEED_COUNT = 100;
     private static final int MOVE_SEED_COUNT = 40;
+    private static final int SCHEMA_SEED_COUNT = 12;
 
     @Test
     void keepsEveryInvariantAndReachesTheRecoveryPaths() {
-        assertThat(runSeeds(SEED_COUNT, false))
+        assertThat(runSeeds(SEED_COUNT, false, false))
                 .contains("checkpoint_transfers", "log_reads", "restored_disks", "wiped_disks");
     }
 
     @Test
     void keepsEveryInvariantWhileReplicasMove() {
-        assertThat(runSeeds(MOVE_SEED_COUNT, true))
+        assertThat(runSeeds(MOVE_SEED_COUNT, true, false))
                 .contains(
                         "changed_targets",
                         "completed_moves",
                         "deleted_replicas",
                         "destroyed_nodes",
                         "same_zone_transfers");
+    }
+
+    @Test
+    void keepsEveryInvariantWhileTheSchemaChanges() {
+        assertThat(runSeeds(SCHEMA_SEED_COUNT, false, true)).contains("schema_versions", "record_scans");
     }
 
     @Test
@@ -40,16 +46,18 @@ class RandomFaultsTest {
     }
 
     /** Returns the names of the events that occurred. */
-    private static Set<String> runSeeds(int seedCount, boolean hasMoves) {
+    private static Set<String> runSeeds(int seedCount, boolean hasMoves, boolean hasSchemaChanges) {
         Set<String> eventNames = new HashSet<>();
         for (long seed = 1; seed <= seedCount; seed++) {
             try {
-                eventNames.addAll(Simulation.runSeed(seed, hasMoves, _ -> {})
+                eventNames.addAll(Simulation.runSeed(seed, hasMoves, hasSchemaChanges, _ -> {})
                         .eventCounts()
                         .keySet());
             } catch (InvariantViolation violation) {
                 throw new AssertionError(
-                        "replay with: simulator/run " + (hasMoves ? "--moves " : "") + seed, violation);
+                        "replay with: simulator/run " + (hasMoves ? "--moves " : "")
+                                + (hasSchemaChanges ? "--schema-changes " : "") + seed,
+                        violation);
             }
         }
         return eventNames;

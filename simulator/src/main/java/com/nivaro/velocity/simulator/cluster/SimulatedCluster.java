@@ -92,6 +92,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final SplittableRandom random;
     private final ClusterObserver observer;
     private final SimulatedMetadata metadata;
+    private final SimulatedSchemas schemas = new SimulatedSchemas(this);
     private final Network network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
@@ -133,6 +134,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public Scheduler getScheduler() {
         return scheduler;
+    }
+
+    public SimulatedSchemas getSchemas() {
+        return schemas;
     }
 
     public SimulatedMetadata getMetadata() {

@@ -54,6 +54,7 @@ public final class SimulatedNode {
         for (int index = 0; index < shardCount; index++) {
             shards.add(new SimulatedShard(cluster, this, index, shardCount));
         }
+        cluster.getSchemas().sendVersion(this);
     }
 
     /** Kills the process. Peers see their connections reset. */
@@ -180,7 +181,7 @@ public final class SimulatedNode {
         disk.crash();
     }
 
-    private void submitToShards(Consumer<Shard> input) {
+    void submitToShards(Consumer<Shard> input) {
         shards.forEach(shard -> shard.submitInput(input));
     }
 }

@@ -142,7 +142,7 @@ public final class HistoryChecker {
                 .toList();
         AggregateList expected =
                 model.computeValues(charges, Map.of(position.partition(), position.offset()), asOf, false);
-        P4_EXACT_VALUES_AT_POSITION.check(values.equals(expected), "wrong card values", exchange, expected);
+        P4_EXACT_VALUES_AT_POSITION.check(values.matchesModel(expected), "wrong card values", exchange, expected);
     }
 
     private void checkMerchantRead(
@@ -167,7 +167,7 @@ public final class HistoryChecker {
         AggregateList expected = model.computeValues(
                 reflected, answer.sourceOffsets(), answer.header().asOf(), true);
         P3_EXACT_MERCHANT_VALUES.check(
-                answer.aggregates().equals(expected), "wrong merchant values", exchange, expected);
+                answer.aggregates().matchesModel(expected), "wrong merchant values", exchange, expected);
     }
 
     private void checkTime(long asOf, Exchange exchange) {

@@ -1,10 +1,12 @@
 package com.nivaro.velocity.simulator.history;
 
+import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A decoded response. */
@@ -28,7 +30,24 @@ public sealed interface Response {
     record ReadHeader(Position position, long asOf, boolean isStale, long stalenessMillis) {}
 
     /** The aggregates of a key: four plain counts and sums, then those of {@link FunctionModel}. */
-    record AggregateList(List<Long> totals, List<Optional<?>> functionValues) {}
+    record AggregateList(List<Long> totals, List<Optional<?>> functionValues) {
+        /** Returns whether every value is that of {@code expected} or is marked as incomplete. */
+        public boolean matchesModel(AggregateList expected) {
+            return totals.equals(expected.totals)
+                    && functionValues.size() == expected.functionValues.size()
+                    && IntStream.range(0, functionValues.size())
+                            .allMatch(index -> isIncomplete(functionValues.get(index))
+                                    || functionValues.get(index).equals(expected.functionValues.get(index)));
+        }
+
+        public boolean isComplete() {
+            return functionValues.stream().noneMatch(AggregateList::isIncomplete);
+        }
+
+        private static boolean isIncomplete(Optional<?> value) {
+            return value.filter(AggregateValues.Incomplete.class::isInstance).isPresent();
+        }
+    }
 
     /** A response with aggregates. */
     interface HasAggregates {
