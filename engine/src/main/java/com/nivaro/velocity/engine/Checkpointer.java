@@ -31,6 +31,7 @@ final class Checkpointer {
     private long requestedIndex;
     private long thresholdBytes;
     private long nextCheckpointNanos;
+    private long startNanos;
 
     Checkpointer(
             ShardContext context,
@@ -77,6 +78,7 @@ final class Checkpointer {
     void poll(long nowNanos) {
         if (!running && isDue(nowNanos)) {
             running = true;
+            startNanos = nowNanos;
             unwritten = new FrozenCheckpoint(raft.getAppliedPoint(), state.beginCheckpoint());
             scheduleCheckpoint(context.random().nextDouble(0.9, 1), nowNanos);
         }
@@ -116,6 +118,7 @@ final class Checkpointer {
         checkpointIndex = point.index();
         running = false;
         raft.onCheckpointDurable(checkpointIndex);
+        context.host().getObserver().addWrittenCheckpoint(context.host().getMonotonicNanos() - startNanos);
         notifyWaiters();
     }
 

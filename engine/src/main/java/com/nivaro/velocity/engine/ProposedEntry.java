@@ -42,7 +42,7 @@ final class ProposedEntry implements AnswerSink {
         if (write == null) {
             return null;
         }
-        openWriter = write.request.session().getResponseBuffer();
+        openWriter = write.request.beginResponse();
         openPrefixOffset = Responses.beginAnswer(openWriter, write.request.id());
         return openWriter;
     }

@@ -30,7 +30,8 @@ final class QueueAdmission {
             return request;
         }
         weightBySession.merge(request.session(), weight, Integer::sum);
-        return new Request(new CountedSession(request.session(), weight), request.id(), request.deadlineNanos());
+        return new Request(
+                new CountedSession(request.session(), weight), request.id(), request.deadlineNanos(), request.sample());
     }
 
     /** The session of one counted request. */

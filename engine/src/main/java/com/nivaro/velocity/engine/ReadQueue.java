@@ -136,6 +136,10 @@ final class ReadQueue {
                 && isWithin(secondaryFreshness, maxStalenessNanos, nowNanos);
     }
 
+    long getSecondaryFreshInstantNanos() {
+        return secondaryFreshness.getFreshInstantNanos();
+    }
+
     private void advanceRead(PendingRead read, long nowNanos) {
         boolean withinBound = isWithin(read.freshness, read.bounds.maxStalenessNanos(), nowNanos);
         boolean current = (withinBound || read.freshness.getConfirmedRound() >= read.requiredRound)

@@ -11,7 +11,6 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ReplicaReport;
-import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.Membership;
@@ -36,6 +35,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private final SourceProofResponder sourceProofResponder;
     private final DeltaAcknowledger deltaAcknowledger;
     private final QueueAdmission writeAdmission;
+    private final OutboxAge outboxAge;
 
     private final DeferredWrites deferredWrites = new DeferredWrites();
 
@@ -53,6 +53,7 @@ final class Replica implements RaftHost, AutoCloseable {
         this.context = context;
         partition = recovered.partition();
         writeAdmission = new QueueAdmission(context.config().options().maxPendingRequests());
+        outboxAge = new OutboxAge(context.getLayout().getPartitionCount());
         storage = new TrackedStorage(recovered.storage());
         state = recovered.checkpoint().state();
         raft = new RaftReplica(
@@ -97,7 +98,7 @@ final class Replica implements RaftHost, AutoCloseable {
 
     void receiveWrite(FrameType type, Request request, ByteReader body) {
         if (!raft.isOwner()) {
-            redirectRequest(request, raft.getOwnerNodeId(), raft.getEpoch());
+            request.redirect(raft.getOwnerNodeId(), raft.getEpoch());
             return;
         }
         String overload = writeAdmission.hasRoom(request.session(), getPendingWriteWeight())
@@ -238,7 +239,6 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     ShardStatus.Replica getStatus(long nowNanos) {
-        long freshNanos = raft.getFreshInstantNanos();
         String overload = raft.isOwner() ? findWriteOverload() : null;
         String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
         return new ShardStatus.Replica(
@@ -247,10 +247,24 @@ final class Replica implements RaftHost, AutoCloseable {
                 raft.getEpoch(),
                 raft.getOwnerNodeId(),
                 state.getOffset(),
-                freshNanos == Freshness.NEVER ? -1 : TimeUnit.NANOSECONDS.toMillis(nowNanos - freshNanos),
+                computeStalenessMillis(raft.getFreshInstantNanos(), nowNanos),
                 overload == null
                         ? Objects.requireNonNullElseGet(problem, raft::getProblem)
                         : "refuses writes: " + overload);
+    }
+
+    void updateOutboxAge(long nowNanos) {
+        outboxAge.updateMark(state, nowNanos);
+    }
+
+    ShardGauges.Replica getGauges(long nowNanos) {
+        return new ShardGauges.Replica(
+                getStatus(nowNanos),
+                computeStalenessMillis(reads.getSecondaryFreshInstantNanos(), nowNanos),
+                state.getKeyCount(),
+                state.getOutboxBytes(),
+                outboxAge.getAgeNanos(nowNanos),
+                state.getUncheckpointedBytes());
     }
 
     @Override
@@ -300,12 +314,12 @@ final class Replica implements RaftHost, AutoCloseable {
         if (ownerNodeId != NodeAddress.NO_NODE) {
             context.host().onOwnerChanged(new PartitionOwner(partition, ownerNodeId, epoch));
         }
-        Consumer<PendingWrite> redirection = write -> redirectRequest(write.request, ownerNodeId, epoch);
+        Consumer<PendingWrite> redirection = write -> write.request.redirect(ownerNodeId, epoch);
         if (owner != null) {
             owner.abortWrites(redirection);
             owner = null;
         }
-        deferredWrites.drainWrites(write -> redirectRequest(write.request(), ownerNodeId, epoch));
+        deferredWrites.drainWrites(write -> write.request().redirect(ownerNodeId, epoch));
     }
 
     @Override
@@ -373,6 +387,7 @@ final class Replica implements RaftHost, AutoCloseable {
             state = checkpoint.state();
             attachState(checkpoint.point().index(), nowNanos);
             raft.installCheckpoint(checkpoint.point(), nowNanos);
+            context.host().getObserver().addFetchedCheckpoint();
         }
     }
 
@@ -380,6 +395,10 @@ final class Replica implements RaftHost, AutoCloseable {
         return getPendingWriteWeight() >= context.config().options().maxPendingRequests()
                 ? TOO_MANY_WRITES
                 : findStateOverload();
+    }
+
+    private static long computeStalenessMillis(long freshNanos, long nowNanos) {
+        return freshNanos == Freshness.NEVER ? -1 : TimeUnit.NANOSECONDS.toMillis(nowNanos - freshNanos);
     }
 
     private int getPendingWriteWeight() {
@@ -400,15 +419,5 @@ final class Replica implements RaftHost, AutoCloseable {
         return checkpointer.isBehind()
                 ? "checkpoints are behind"
                 : context.host().getResourceShortage();
-    }
-
-    private static void redirectRequest(Request request, int ownerNodeId, long epoch) {
-        Responses.writeError(
-                request.session().getResponseBuffer(),
-                request.id(),
-                ErrorCode.NOT_OWNER,
-                "this node does not own the partition",
-                ownerNodeId,
-                epoch);
     }
 }

@@ -6,9 +6,23 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The envelope of a client request, which gets exactly one response. */
-record Request(ClientSession session, long id, long deadlineNanos) {
+record Request(ClientSession session, long id, long deadlineNanos, RequestMeter.@Nullable Sample sample) {
+    /** For a request that does not come from a client, and is not measured. */
+    Request(ClientSession session, long id, long deadlineNanos) {
+        this(session, id, deadlineNanos, null);
+    }
+
+    /** Returns the buffer for the response, which the caller writes at once. */
+    ByteWriter beginResponse() {
+        if (sample != null) {
+            sample.recordResponse();
+        }
+        return session.getResponseBuffer();
+    }
+
     void refuse(VelocityException reason) {
         refuse(reason.getCode(), String.valueOf(reason.getMessage()));
     }
@@ -18,12 +32,22 @@ record Request(ClientSession session, long id, long deadlineNanos) {
     }
 
     void refuse(ErrorCode code, String message) {
-        Responses.writeError(session.getResponseBuffer(), id, code, message);
+        Responses.writeError(beginRefusal(code), id, code, message);
+    }
+
+    void redirect(int ownerNodeId, long epoch) {
+        Responses.writeError(
+                beginRefusal(ErrorCode.NOT_OWNER),
+                id,
+                ErrorCode.NOT_OWNER,
+                "this node does not own the partition",
+                ownerNodeId,
+                epoch);
     }
 
     /** Responds with an answer whose body {@code bodyEncoder} writes. */
     void answer(Consumer<ByteWriter> bodyEncoder) {
-        ByteWriter writer = session.getResponseBuffer();
+        ByteWriter writer = beginResponse();
         int prefixOffset = Responses.beginAnswer(writer, id);
         bodyEncoder.accept(writer);
         writer.endLengthPrefix(prefixOffset);
@@ -31,5 +55,12 @@ record Request(ClientSession session, long id, long deadlineNanos) {
 
     void answerEmpty() {
         answer(writer -> {});
+    }
+
+    private ByteWriter beginRefusal(ErrorCode code) {
+        if (sample != null) {
+            sample.recordRefusal(code);
+        }
+        return beginResponse();
     }
 }

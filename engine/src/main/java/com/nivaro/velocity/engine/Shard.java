@@ -39,8 +39,11 @@ public final class Shard implements AutoCloseable {
     private final List<Replica> replicas = new ArrayList<>();
     private final @Nullable Replica[] replicasByPartition;
     private final List<Removal> removals = new ArrayList<>();
+
+    /** By {@link Operation}. */
+    private final RequestMeter[] meters;
+
     private long nextClockNanos;
-    private long requestCount;
 
     /** Read once per poll, after the first input. Staleness is never computed from it. */
     private long inputNanos;
@@ -65,6 +68,9 @@ public final class Shard implements AutoCloseable {
                 rounds,
                 random);
         replicasByPartition = new Replica[config.layout().getPartitionCount()];
+        meters = Stream.of(Operation.values())
+                .map(operation -> new RequestMeter(operation, host::getMonotonicNanos, host.getObserver()))
+                .toArray(RequestMeter[]::new);
         partitions.forEach(this::addReplica);
         nextClockNanos = nowNanos;
     }
@@ -82,13 +88,15 @@ public final class Shard implements AutoCloseable {
      *
      * @throws MalformedDataException if the frame is not a request; the host closes the connection
      */
+    @SuppressWarnings("EnumOrdinal") // The index never leaves this class.
     public void receiveRequest(ClientSession session, ByteReader frame) {
         FrameType type = FrameType.read(frame);
         long requestId = frame.readVarLong();
         int partition = frame.readVarInt();
         long timeoutMillis = Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS);
-        Request request = new Request(session, requestId, getInputNanos() + timeoutMillis * 1_000_000);
-        requestCount++;
+        long arrivalNanos = getInputNanos();
+        RequestMeter.Sample sample = meters[Operation.fromFrameType(type).ordinal()].countRequest(arrivalNanos);
+        Request request = new Request(session, requestId, arrivalNanos + timeoutMillis * 1_000_000, sample);
         try {
             if (partition == ClusterLayout.METADATA_PARTITION) {
                 host.receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), frame);
@@ -239,6 +247,7 @@ public final class Shard implements AutoCloseable {
         }
         if (nowNanos >= nextClockNanos) {
             sendClock();
+            updateMeasurements(nowNanos);
             nextClockNanos = getNextMultiple(nowNanos, CLOCK_INTERVAL_NANOS);
         }
         long deadline = Math.min(nextClockNanos, context.sourceProofRounds().poll(replicas, nowNanos));
@@ -280,7 +289,9 @@ public final class Shard implements AutoCloseable {
     public ShardStatus getStatus() {
         long nowNanos = host.getMonotonicNanos();
         Map<String, Long> counters = new TreeMap<>();
-        counters.put("request_count", requestCount);
+        counters.put(
+                "request_count",
+                Stream.of(meters).mapToLong(RequestMeter::getRequestCount).sum());
         for (Replica replica : replicas) {
             counters.merge("key_count", replica.getState().getKeyCount(), Long::sum);
             counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
@@ -295,11 +306,29 @@ public final class Shard implements AutoCloseable {
                 counters);
     }
 
+    public ShardGauges getGauges() {
+        long nowNanos = host.getMonotonicNanos();
+        return new ShardGauges(
+                replicas.stream().map(replica -> replica.getGauges(nowNanos)).toList(),
+                context.clock().isKnown()
+                        ? host.getWallMillis() - context.clock().getTimeMillis(nowNanos)
+                        : 0);
+    }
+
     /** Frees the partitions' memory. No checkpoint may still be reading it. */
     @Override
     public void close() {
         replicas.forEach(Replica::close);
         removals.forEach(removal -> removal.replica().close());
+    }
+
+    private void updateMeasurements(long nowNanos) {
+        for (RequestMeter meter : meters) {
+            meter.flushCount();
+        }
+        for (Replica replica : replicas) {
+            replica.updateOutboxAge(nowNanos);
+        }
     }
 
     private long getInputNanos() {

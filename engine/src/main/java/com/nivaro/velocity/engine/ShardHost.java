@@ -47,6 +47,10 @@ public interface ShardHost {
 
     void addCounters(Map<String, Long> counters);
 
+    default ShardObserver getObserver() {
+        return ShardObserver.NONE;
+    }
+
     /** Answers a request for the metadata group, now or later, or throws {@link VelocityException}. */
     default void receiveMetadataRequest(
             ClientSession session, FrameType type, long requestId, long deadlineNanos, ByteReader body) {

@@ -16,6 +16,9 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.http.HttpGateway;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
+import com.nivaro.velocity.server.metrics.MetricsRegistry;
+import com.nivaro.velocity.server.metrics.NodeMetrics;
+import com.nivaro.velocity.server.metrics.ShardMetrics;
 import com.nivaro.velocity.server.network.Acceptor;
 import com.nivaro.velocity.server.network.ClusterView;
 import com.nivaro.velocity.server.network.MetadataThread;
@@ -151,8 +154,12 @@ public final class Node implements AutoCloseable {
         ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context, storage);
         MetadataThread metadata =
                 new MetadataThread(context, log, new MetadataFile(directory.getMetadataFile()), shards);
+        MetricsRegistry registry = register(new MetricsRegistry());
+        ShardMetrics shardMetrics = new ShardMetrics(registry);
+        log.setSyncListener(registry.addHistogram(
+                "velocity_fsync_duration_seconds", "Duration of the log's group commits.")::addSample);
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
-            shards.add(new ShardThread(shardIndex, context, log, monitor, metadata));
+            shards.add(new ShardThread(shardIndex, context, log, monitor, shardMetrics, metadata));
         }
         register(() -> shards.forEach(ShardThread::closeShard));
         StorageThreads threads =
@@ -174,12 +181,17 @@ public final class Node implements AutoCloseable {
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
         String localServer = getLocalServer(self, tls);
-        register(HttpGateway.start(config.httpAddress(), localServer, self.zone(), tls, security, this::isServing));
         VelocityClientBuilder localClient =
                 VelocityClient.builder().servers(localServer).tls(tls).credential(security.getNodeCredential());
         monitor.addCounterSource(
                 register(new BackgroundScrub(config, checkpoints.partitions(), localClient, replicas::rebuildReplica))
                         ::addCounters);
+        NodeMetrics metrics = new NodeMetrics(context, monitor, shards, shardMetrics);
+        metrics.registerCollectors(registry);
+        monitor.addCounterSource(metrics::addCounters);
+        repeatTask(scheduler, metrics::updateHistory, SLOW_TASK_INTERVAL);
+        register(HttpGateway.start(
+                config.httpAddress(), localServer, self.zone(), tls, security, registry, this::isServing));
         if (pinner != null) {
             // Not earlier: thread pools are sized by the CPU count, which is that of the calling thread's affinity.
             repeatTask(scheduler, pinner::pinThreads, SLOW_TASK_INTERVAL);

@@ -72,6 +72,7 @@ final class ResourceMonitor implements NodeResources {
         counterSources.forEach(source -> source.accept(counters));
         counters.put("state_disk_bytes", stateDiskBytes);
         counters.put("free_disk_bytes", freeDiskBytes);
+        counters.put("disk_reserve_bytes", diskReserveBytes);
         counters.put("native_memory_bytes", NativeMemory.getAllocatedBytes());
         counters.put("memory_budget_bytes", config.memoryBudgetBytes());
         counters.put("process_cpu_nanos", system.getProcessCpuTime());

@@ -59,6 +59,7 @@ public final class HttpGateway implements AutoCloseable {
             String zone,
             @Nullable NodeTls tls,
             NodeSecurity security,
+            MetricsRegistry metrics,
             BooleanSupplier isServing) {
         // Parsed events take a few times the size of their JSON.
         long bufferLimitBytes = Math.clamp(
@@ -69,7 +70,7 @@ public final class HttpGateway implements AutoCloseable {
                 zone,
                 tls,
                 security,
-                new MetricsRegistry(),
+                metrics,
                 isServing,
                 new BufferBudget(bufferLimitBytes, TRANSFER_TIMEOUT));
     }

@@ -6,7 +6,9 @@ import com.nivaro.velocity.engine.EngineOptions;
 import com.nivaro.velocity.engine.RecoveredPartition;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardConfig;
+import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.ShardHost;
+import com.nivaro.velocity.engine.ShardObserver;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
@@ -57,6 +59,7 @@ public final class ShardThread implements ShardHost {
     private final int shardIndex;
     private final NetworkContext context;
     private final NodeResources resources;
+    private final ShardObserver observer;
     private final PacedEventLoop loop;
     private final ShardLog log;
     private final ShardMailbox mailbox;
@@ -81,10 +84,12 @@ public final class ShardThread implements ShardHost {
             NetworkContext context,
             WriteAheadLog wal,
             NodeResources resources,
+            ShardObserver observer,
             MetadataThread metadata) {
         this.shardIndex = shardIndex;
         this.context = context;
         this.resources = resources;
+        this.observer = observer;
         NodeConfig config = context.config();
         LongSupplier iteration = this::runIteration;
         loop = new PacedEventLoop(
@@ -177,6 +182,11 @@ public final class ShardThread implements ShardHost {
                 this::executeTask);
     }
 
+    /** The future never completes if the thread has stopped. */
+    public CompletableFuture<ShardGauges> getGaugesAsync() {
+        return CompletableFuture.supplyAsync(() -> getShard().getGauges(), this::executeTask);
+    }
+
     /** Closes the shard's connections and waits for its thread to end. */
     public void stopThread() {
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
@@ -233,8 +243,14 @@ public final class ShardThread implements ShardHost {
     public void onOwnerChanged(PartitionOwner owner) {
         if (owner.nodeId() == context.config().nodeId()) {
             LOGGER.info("node {} owns partition {} in epoch {}", owner.nodeId(), owner.partition(), owner.epoch());
+            observer.addWonElection();
         }
         clients.announceOwner(owner);
+    }
+
+    @Override
+    public ShardObserver getObserver() {
+        return observer;
     }
 
     @Override

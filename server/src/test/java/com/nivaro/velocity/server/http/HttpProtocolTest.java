@@ -196,6 +196,7 @@ class HttpProtocolTest {
                         "a",
                         null,
                         security,
+                        new MetricsRegistry(),
                         () -> true))
                 .isInstanceOf(UncheckedIOException.class)
                 .hasMessageContaining("http_address");

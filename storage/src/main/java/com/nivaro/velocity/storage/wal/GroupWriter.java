@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /** Makes groups of records durable, each with one synchronous write. Confined to the writer thread. */
 final class GroupWriter implements AutoCloseable {
@@ -28,6 +29,7 @@ final class GroupWriter implements AutoCloseable {
     private FileChannel channel;
     private int segmentOffset;
     private long sequence;
+    private volatile LongConsumer syncListener = _ -> {};
 
     /** Starts a new segment. Its preamble records what recovery concluded, which also truncates a torn tail. */
     GroupWriter(SegmentManager segments, Map<Integer, PartitionIndex> indexes, MarkerFile marker, long lastSequence)
@@ -58,7 +60,9 @@ final class GroupWriter implements AutoCloseable {
         int endOffset = Math.addExact(segmentOffset, groupBytes);
         long startNanos = System.nanoTime();
         DirectFiles.writeFully(channel, buffer, segmentOffset);
-        syncNanos.addAndGet(System.nanoTime() - startNanos);
+        long durationNanos = System.nanoTime() - startNanos;
+        syncNanos.addAndGet(durationNanos);
+        syncListener.accept(durationNanos);
         syncCount.incrementAndGet();
         writtenBytes.addAndGet(groupBytes);
         marker.setDurableSequence(sequence);
@@ -68,6 +72,10 @@ final class GroupWriter implements AutoCloseable {
         }
         indexRecords(records);
         segmentOffset = endOffset;
+    }
+
+    void setSyncListener(LongConsumer listener) {
+        syncListener = listener;
     }
 
     long getSyncCount() {

@@ -12,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The durable log of all partitions of a node. Thread-safe. */
@@ -102,6 +103,11 @@ public final class WriteAheadLog implements AutoCloseable {
     /** Returns the configured size limit, or less if the disk is short. */
     public long getSizeLimitBytes() {
         return segments.getSizeLimitBytes();
+    }
+
+    /** {@code listener} gets the nanoseconds of each group commit, on the writer thread, and must not block. */
+    public void setSyncListener(LongConsumer listener) {
+        writer.setSyncListener(listener);
     }
 
     public void addCounters(Map<String, Long> counters) {

@@ -1,0 +1,106 @@
+# Prometheus alert rules. They expect the scrape job to be named velocity, and to hold the nodes of one cluster.
+# docs/operations.md has a runbook entry for each; alerts-test.yaml is their `promtool test rules` file.
+groups:
+  - name: velocity
+    rules:
+      - alert: VelocityNodeDown
+        expr: up{job="velocity"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: VelocityPartitionWithoutOwner
+        expr: (count(max by (partition) (velocity_replica_owner) == 1) or vector(0)) < max(velocity_partitions)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Some partitions have no owner, and refuse writes."
+      - alert: VelocityReplicaProblem
+        expr: sum by (instance) (velocity_replica_problem) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Replicas on {{ $labels.instance }} report a problem."
+      - alert: VelocityReplicaLagging
+        expr: max by (instance) (velocity_replica_staleness_seconds) > 5
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "A replica on {{ $labels.instance }} is more than 5 s behind."
+      - alert: VelocityOutboxStuck
+        expr: max by (instance) (velocity_outbox_age_seconds) > 10
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Secondary-key updates on {{ $labels.instance }} have waited more than 10 s."
+      - alert: VelocityRequestsFailing
+        expr: |
+          sum(rate(velocity_request_errors_total{code=~"overloaded|no_quorum|position_not_reached|outcome_unknown"}[2m]))
+          / sum(rate(velocity_requests_total[2m])) > 0.01
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "More than 1% of the requests fail for lack of capacity or a quorum."
+      - alert: VelocityAppendLatencyHigh
+        expr: |
+          histogram_quantile(0.99,
+            sum by (instance, le) (rate(velocity_request_duration_seconds_bucket{operation="append"}[2m]))) > 0.02
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of appends on {{ $labels.instance }} exceeds 20 ms."
+      - alert: VelocityFsyncSlow
+        expr: histogram_quantile(0.99, sum by (instance, le) (rate(velocity_fsync_duration_seconds_bucket[2m]))) > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 of log writes on {{ $labels.instance }} exceeds 10 ms."
+      - alert: VelocityFrequentElections
+        expr: sum(increase(velocity_elections_won_total[10m])) > 3 * max(velocity_partitions)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Partitions have changed owner more than three times each in 10 minutes."
+      - alert: VelocityClockSkew
+        expr: abs(velocity_clock_skew_seconds) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from cluster time by more than 500 ms."
+      - alert: VelocityMemoryNearBudget
+        expr: velocity_memory_used_bytes / velocity_memory_budget_bytes > 0.85
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} uses more than 85% of memory_budget."
+      - alert: VelocityDiskFillingUp
+        expr: velocity_disk_exhaustion_seconds < 24 * 3600
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} will be full within a day."
+      - alert: VelocityDiskAlmostFull
+        expr: velocity_disk_free_bytes < 3 * velocity_disk_reserve_bytes
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} is about to refuse writes for lack of disk."
+      - alert: VelocityCheckpointsStalled
+        expr: |
+          sum by (instance) (velocity_uncheckpointed_bytes) > 64 * 1024 * 1024
+          and on (instance) increase(velocity_checkpoint_duration_seconds_count[15m]) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has changes in memory, and has finished no checkpoint in 15 minutes."
+      - alert: VelocityReplicaDamaged
+        expr: velocity_damaged_replicas > 0 or increase(velocity_rebuilt_replicas_total[1h]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The scrub has found damaged files on {{ $labels.instance }}."
+      - alert: VelocityMoveStalled
+        expr: velocity_moves_running > 0 and changes(velocity_layout_version[30m]) == 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "No move has finished in 30 minutes."

@@ -1,0 +1,169 @@
+package com.nivaro.velocity.server.metrics;
+
+import com.nivaro.velocity.engine.Operation;
+import com.nivaro.velocity.engine.ShardGauges;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.network.NodeResources;
+import com.nivaro.velocity.server.network.ShardThread;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.MultiCollector;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
+
+/** Reads a node's state when it is scraped, and keeps the history behind its recent rates and its disk forecast. */
+public final class NodeMetrics {
+    /** A scrape leaves out the replicas of a shard that has not answered by then. */
+    private static final long SHARD_TIMEOUT_MILLIS = 1_000;
+
+    private final NetworkContext context;
+    private final NodeResources resources;
+    private final List<ShardThread> shards;
+    private final List<RecentTraffic> recentTraffic;
+    private final DiskForecast diskForecast = new DiskForecast();
+
+    public NodeMetrics(
+            NetworkContext context, NodeResources resources, List<ShardThread> shards, ShardMetrics shardMetrics) {
+        this.context = context;
+        this.resources = resources;
+        this.shards = shards;
+        recentTraffic = List.of(
+                createRecentTraffic("append", shardMetrics, Operation.APPEND),
+                createRecentTraffic("decision", shardMetrics, Operation.DECIDE),
+                createRecentTraffic(
+                        "read", shardMetrics, Operation.READ_AGGREGATES, Operation.READ_EVENT, Operation.READ_STATE));
+    }
+
+    public void registerCollectors(MetricsRegistry registry) {
+        MultiCollector collector = this::collectMetrics;
+        registry.getPrometheusRegistry().register(collector);
+        // Not the thread metrics, whose deadlock detection stops every thread.
+        JvmMemoryMetrics.builder().register(registry.getPrometheusRegistry());
+        JvmGarbageCollectorMetrics.builder().register(registry.getPrometheusRegistry());
+        ProcessMetrics.builder().register(registry.getPrometheusRegistry());
+    }
+
+    /** To be called once per second. */
+    public void updateHistory() {
+        long nowNanos = System.nanoTime();
+        recentTraffic.forEach(traffic -> traffic.addSample(nowNanos));
+        diskForecast.addSample(nowNanos, readCounters().applyAsLong("free_disk_bytes"));
+    }
+
+    public void addCounters(Map<String, Long> counters) {
+        recentTraffic.forEach(traffic -> counters.putAll(traffic.getCounters()));
+    }
+
+    private MetricSnapshots collectMetrics() {
+        SnapshotBuilder builder = new SnapshotBuilder();
+        addClusterMetrics(builder);
+        addResourceMetrics(builder);
+        List<CompletableFuture<Optional<ShardGauges>>> answers = shards.stream()
+                .map(shard -> shard.getGaugesAsync()
+                        .thenApply(Optional::of)
+                        .completeOnTimeout(Optional.empty(), SHARD_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS))
+                .toList();
+        ReplicaMetrics.addMetrics(
+                builder,
+                answers.stream().flatMap(answer -> answer.join().stream()).toList());
+        return builder.buildSnapshots();
+    }
+
+    private void addClusterMetrics(SnapshotBuilder builder) {
+        ClusterLayout layout = context.getLayout();
+        NodeAddress self = context.view().getKnownNode(context.config().nodeId());
+        Labels identity = Labels.of(
+                "cluster_id", layout.getClusterId().toString(),
+                "node", String.valueOf(self.id()),
+                "zone", self.zone(),
+                "protocol_version", String.valueOf(Hello.PROTOCOL_VERSION));
+        builder.addIntegerGauges(
+                "velocity_node_identity", "Always 1; the labels name this node.", Map.of(identity, self), _ -> 1);
+        builder.addGauge(
+                "velocity_ready",
+                "1 while every replica on this node knows its owner and is current.",
+                shards.stream().allMatch(ShardThread::isServing) ? 1 : 0);
+        builder.addGauge("velocity_layout_version", "Version of the cluster map on this node.", layout.getVersion());
+        builder.addGauge("velocity_partitions", "Partitions of the cluster.", layout.getPartitionCount());
+        builder.addGauge(
+                "velocity_moves_running",
+                "Partitions of the cluster that are moving.",
+                layout.streamGroups().filter(layout::isMoving).count());
+        builder.addGauge(
+                "velocity_moves_planned",
+                "Moves of the cluster that have not started.",
+                context.view().getState().plan().size());
+    }
+
+    private void addResourceMetrics(SnapshotBuilder builder) {
+        ToLongFunction<String> counter = readCounters();
+        long freeBytes = counter.applyAsLong("free_disk_bytes");
+        long reserveBytes = counter.applyAsLong("disk_reserve_bytes");
+        builder.addGauge(
+                "velocity_memory_used_bytes",
+                "Native memory that counts against memory_budget.",
+                counter.applyAsLong("native_memory_bytes"));
+        builder.addGauge(
+                "velocity_memory_budget_bytes",
+                "The memory_budget setting.",
+                counter.applyAsLong("memory_budget_bytes"));
+        builder.addIntegerGauges(
+                "velocity_disk_used_bytes",
+                "Size of the data directory's parts.",
+                Map.of(
+                        Labels.of("directory", "wal"),
+                        "wal_disk_bytes",
+                        Labels.of("directory", "state"),
+                        "state_disk_bytes"),
+                counter);
+        builder.addGauge("velocity_disk_free_bytes", "Free space of the data directory's file system.", freeBytes);
+        builder.addGauge(
+                "velocity_disk_reserve_bytes", "Free space below which the node refuses writes.", reserveBytes);
+        builder.addGauge(
+                "velocity_disk_exhaustion_seconds",
+                "Time until the free space reaches the reserve, at the last hour's rate.",
+                diskForecast.estimateSecondsUntilUsed(freeBytes - reserveBytes));
+        builder.addGauge(
+                "velocity_damaged_replicas",
+                "Replicas in which the scrub has found damage.",
+                counter.applyAsLong("damaged_replica_count"));
+        builder.addCounter(
+                "velocity_rebuilt_replicas",
+                "Damaged replicas that were copied again.",
+                counter.applyAsLong("rebuilt_replica_count"));
+        builder.addCounter(
+                "velocity_scrubbed_bytes",
+                "Stored bytes that the scrub has verified.",
+                counter.applyAsLong("scrubbed_bytes"));
+        builder.addCounter(
+                "velocity_wal_written_bytes",
+                "Bytes written to the log, with padding.",
+                counter.applyAsLong("wal_written_bytes"));
+    }
+
+    private ToLongFunction<String> readCounters() {
+        Map<String, Long> counters = new HashMap<>();
+        resources.addCounters(counters);
+        return name -> Objects.requireNonNull(counters.get(name), name);
+    }
+
+    private static RecentTraffic createRecentTraffic(
+            String counterPrefix, ShardMetrics metrics, Operation... operations) {
+        return new RecentTraffic(
+                counterPrefix,
+                Arrays.stream(operations).map(metrics::getLatencies).toList());
+    }
+}

@@ -1,0 +1,84 @@
+package com.nivaro.velocity.server.metrics;
+
+import com.nivaro.velocity.engine.ShardGauges;
+import io.prometheus.metrics.model.snapshots.Labels;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Turns the answers of a node's shards into gauges. */
+final class ReplicaMetrics {
+    private ReplicaMetrics() {}
+
+    static void addMetrics(SnapshotBuilder builder, List<ShardGauges> shards) {
+        Map<Labels, ShardGauges.Replica> replicas = new HashMap<>();
+        for (ShardGauges shard : shards) {
+            shard.replicas()
+                    .forEach(replica -> replicas.put(
+                            Labels.of(
+                                    "partition", String.valueOf(replica.status().partition())),
+                            replica));
+        }
+        builder.addIntegerGauges(
+                "velocity_replica_owner",
+                "1 if this node owns the partition.",
+                replicas,
+                replica -> replica.status().role().equals("owner") ? 1 : 0);
+        builder.addIntegerGauges(
+                "velocity_replica_problem",
+                "1 if the cluster's status names a problem of this replica.",
+                replicas,
+                replica -> replica.status().problem().isEmpty() ? 0 : 1);
+        builder.addIntegerGauges(
+                "velocity_replica_epoch",
+                "The partition's epoch, which rises with each election.",
+                replicas,
+                replica -> replica.status().epoch());
+        builder.addIntegerGauges(
+                "velocity_replica_offset",
+                "Offset of the last applied command.",
+                replicas,
+                replica -> replica.status().offset());
+        builder.addGauges(
+                "velocity_replica_staleness_seconds",
+                "Time since the replica's primary keys were last proven current.",
+                replicas,
+                replica -> convertStaleness(replica.status().stalenessMillis()));
+        builder.addGauges(
+                "velocity_replica_secondary_staleness_seconds",
+                "Time since the replica's secondary keys were last proven current.",
+                replicas,
+                replica -> convertStaleness(replica.secondaryStalenessMillis()));
+        builder.addIntegerGauges(
+                "velocity_replica_keys", "Keys with window state.", replicas, ShardGauges.Replica::keyCount);
+        builder.addIntegerGauges(
+                "velocity_outbox_bytes",
+                "Secondary-key updates that their partitions have not confirmed.",
+                replicas,
+                ShardGauges.Replica::outboxBytes);
+        builder.addGauges(
+                "velocity_outbox_age_seconds",
+                "Lower bound of the age of the oldest unconfirmed secondary-key update.",
+                replicas,
+                replica -> replica.outboxAgeNanos() / 1e9);
+        builder.addIntegerGauges(
+                "velocity_uncheckpointed_bytes",
+                "Changes in memory since the last checkpoint.",
+                replicas,
+                ShardGauges.Replica::uncheckpointedBytes);
+        builder.addGauge(
+                "velocity_clock_skew_seconds",
+                "This node's wall clock minus cluster time.",
+                shards.stream()
+                                .filter(shard -> !shard.replicas().isEmpty())
+                                .mapToLong(ShardGauges::clockSkewMillis)
+                                .average()
+                                .orElse(0)
+                        / 1e3);
+    }
+
+    /** A negative {@code stalenessMillis} means that the replica was never proven current. */
+    private static double convertStaleness(long stalenessMillis) {
+        return stalenessMillis < 0 ? Double.POSITIVE_INFINITY : stalenessMillis / 1e3;
+    }
+}

@@ -1,0 +1,69 @@
+package com.nivaro.velocity.server.metrics;
+
+import com.nivaro.velocity.engine.Operation;
+import com.nivaro.velocity.engine.ShardObserver;
+import com.nivaro.velocity.protocol.ErrorCode;
+import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import java.util.List;
+import java.util.function.Function;
+
+/** The counters and histograms that all shards of a node report to. Thread-safe. */
+public final class ShardMetrics implements ShardObserver {
+    private final Function<Operation, CounterDataPoint> requests;
+    private final Function<Operation, DurationHistogram> latencies;
+    private final Function<ErrorCode, CounterDataPoint> errors;
+    private final CounterDataPoint elections;
+    private final DurationHistogram checkpoints;
+    private final CounterDataPoint fetchedCheckpoints;
+
+    public ShardMetrics(MetricsRegistry registry) {
+        requests = registry.addCounters(
+                "velocity_requests_total", "Requests that reached a shard.", "operation", List.of(Operation.values()));
+        latencies = registry.addHistograms(
+                "velocity_request_duration_seconds",
+                "Time from a request's arrival at a shard to its response, from weighted samples.",
+                "operation",
+                List.of(Operation.values()));
+        errors = registry.addCounters(
+                "velocity_request_errors_total", "Requests that a shard refused.", "code", List.of(ErrorCode.values()));
+        elections = registry.addCounter("velocity_elections_won_total", "Times this node became a partition's owner.");
+        checkpoints = registry.addHistogram(
+                "velocity_checkpoint_duration_seconds", "Time from a checkpoint's cut until it is durable.");
+        fetchedCheckpoints =
+                registry.addCounter("velocity_checkpoints_fetched_total", "Checkpoints copied from another node.");
+    }
+
+    @Override
+    public void addRequests(Operation operation, long requestCount) {
+        requests.apply(operation).inc(requestCount);
+    }
+
+    @Override
+    public void addLatencySample(Operation operation, long latencyNanos, long weight) {
+        getLatencies(operation).addSample(latencyNanos, weight);
+    }
+
+    @Override
+    public void addRefusal(ErrorCode code) {
+        errors.apply(code).inc();
+    }
+
+    @Override
+    public void addWonElection() {
+        elections.inc();
+    }
+
+    @Override
+    public void addWrittenCheckpoint(long durationNanos) {
+        checkpoints.addSample(durationNanos);
+    }
+
+    @Override
+    public void addFetchedCheckpoint() {
+        fetchedCheckpoints.inc();
+    }
+
+    DurationHistogram getLatencies(Operation operation) {
+        return latencies.apply(operation);
+    }
+}
