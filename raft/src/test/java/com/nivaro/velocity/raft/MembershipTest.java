@@ -93,6 +93,27 @@ class MembershipTest {
         assertThat(group.getNode(1).peerNeededIndex).isEqualTo(firstCheckpointIndex + 1);
     }
 
+    @Test
+    void copiesACheckpointFromTheFollowerOnlyWhileThatIsNotSilent() {
+        assertThat(findCheckpointSource(true)).isEqualTo(2);
+        assertThat(findCheckpointSource(false)).isEqualTo(1);
+    }
+
+    /** Returns the node from which an empty learner fetches. All links are writable, as that to a paused process is. */
+    private static int findCheckpointSource(boolean isFollowerReachable) {
+        TestGroup group = startGroupWithLearner();
+        group.getNode(3).isRunning = false;
+        for (TestNode voter : group.nodes.subList(0, 2)) {
+            voter.start(RecoveredLog.Condition.VERIFIED, voter.replica.getAppliedPoint());
+        }
+        group.waitUntil(() -> group.findOwner().filter(owner -> owner.id == 1).isPresent());
+        TestNode learner = group.getNode(3);
+        learner.isPeerReachable = nodeId -> nodeId != 2 || isFollowerReachable;
+        learner.startWithEmptyDisk();
+        group.waitUntil(() -> learner.fetchSourceId != 0);
+        return learner.fetchSourceId;
+    }
+
     /** Returns voters 1 and 2, and the verified learner 3. */
     private static TestGroup startGroupWithLearner() {
         TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
