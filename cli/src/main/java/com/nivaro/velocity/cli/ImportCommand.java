@@ -46,6 +46,9 @@ final class ImportCommand extends ClientCommand {
     @Option(names = "--encoding", paramLabel = "CHARSET", description = "Without a byte-order mark (default: UTF-8).")
     private Charset encoding = StandardCharsets.UTF_8;
 
+    @Option(names = "--max-rate", paramLabel = "N", description = "Rows per second (default: 0, no limit).")
+    private long maxRowsPerSecond;
+
     @Override
     Output sendRequests(VelocityClient client) {
         EventFormat format = ingest.createFormat(client);
@@ -60,7 +63,7 @@ final class ImportCommand extends ClientCommand {
             return reporter.createOutput(new FileImporter(
                             event -> client.appendAsync(format.getStreamName(), event),
                             format,
-                            new ImportOptions(encoding, sourceNames, ignoresUnknownColumns),
+                            new ImportOptions(encoding, sourceNames, ignoresUnknownColumns, maxRowsPerSecond),
                             reporter)
                     .importRows(input));
         } catch (IOException exception) {

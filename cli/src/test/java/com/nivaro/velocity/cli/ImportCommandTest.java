@@ -61,7 +61,7 @@ final class ImportCommandTest {
                         UTF_8,
                         ""),
                 importText(clean.replace("2026-11-02T09:30:00Z", "1793611800"), UTF_8, " --time-unit s"),
-                importText(clean.replace("000101", "=\"000101\""), UTF_8, ""),
+                importText(clean.replace("000101", "=\"000101\""), UTF_8, " --max-rate 100"),
                 importText(
                         clean.replace("card", "PAN").replace("\n", ",x\n"),
                         ISO_8859_1,

@@ -147,6 +147,11 @@ final class KafkaConnectorTest {
                 assertAggregates(client);
             }
             assertDeadLetters(broker);
+            String misspelled =
+                    "connect kafka transactions --topic charge --dead-letter-topic dead --kafka-properties ";
+            assertThat(runCommand(misspelled + directory.resolve("client-0.properties"), cluster.getDirectory())
+                            .getError())
+                    .contains("the Kafka topic charge does not exist");
         }
     }
 

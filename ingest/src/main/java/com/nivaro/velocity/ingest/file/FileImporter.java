@@ -26,10 +26,14 @@ public final class FileImporter {
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final char REPLACEMENT_CHARACTER = 0xfffd;
 
+    /** How much of the time lost in a stall a rate-limited import makes up. */
+    private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
     private final EventFormat format;
     private final ImportOptions options;
     private final Listener listener;
     private final AppendPipeline<Long> pipeline;
+    private long nextRowNanos = System.nanoTime();
     private long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
 
     /** Receives the rejections in line order, on the importing thread. */
@@ -63,9 +67,7 @@ public final class FileImporter {
                     pipeline.processOutcomes();
                     reportProgressIfDue();
                 }
-                while (pipeline.isFull()) {
-                    waitForOutcomes();
-                }
+                waitForCapacity();
             }
         } catch (IOException exception) {
             throw new IOException(
@@ -136,6 +138,19 @@ public final class FileImporter {
             }
         }
         return format.createEvent(row, EventFormat.NO_TIME);
+    }
+
+    private void waitForCapacity() {
+        while (pipeline.isFull()) {
+            waitForOutcomes();
+        }
+        if (options.maxRowsPerSecond() > 0) {
+            nextRowNanos += Math.ceilDiv(TimeUnit.SECONDS.toNanos(1), options.maxRowsPerSecond());
+            nextRowNanos += Math.max(0, System.nanoTime() - MAX_BURST_NANOS - nextRowNanos);
+            while (System.nanoTime() - nextRowNanos < 0) {
+                waitForOutcomes();
+            }
+        }
     }
 
     private IngestCounts drainPipeline() {
