@@ -597,7 +597,7 @@ components:
             required: [name, keys]
             properties:
               name: {type: string}
-              keys: {$ref: "#/components/schemas/Names", description: The primary key is the first.}
+              keys: {$ref: "#/components/schemas/Names", description: "The primary key first. Includes keys that a schema change has dropped."}
             additionalProperties: false
       additionalProperties: false
     Status:

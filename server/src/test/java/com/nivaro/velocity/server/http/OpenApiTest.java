@@ -3,6 +3,9 @@ package com.nivaro.velocity.server.http;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.security.Access;
 import java.io.IOException;
@@ -27,6 +30,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Compares {@code /openapi.json} with the routes, and with real exchanges on {@code examples/fraud-rules.yaml}. */
 class OpenApiTest {
+    private static final Path SCHEMA_FILE = Path.of("../examples/fraud-rules.yaml");
     private static final String BASE = "/v1/streams/transactions";
 
     private static InProcessCluster cluster;
@@ -38,10 +42,7 @@ class OpenApiTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, "");
-        Files.copy(
-                Path.of("../examples/fraud-rules.yaml"),
-                directory.resolve("schema.yaml"),
-                StandardCopyOption.REPLACE_EXISTING);
+        Files.copy(SCHEMA_FILE, directory.resolve("schema.yaml"), StandardCopyOption.REPLACE_EXISTING);
         cluster.startAllNodes();
         http = new RawHttpConnection(cluster.getHttpPort(1));
         contract = new ApiContract(http.get("/openapi.json").requireOk());
@@ -88,7 +89,7 @@ class OpenApiTest {
         exerciseReads();
         for (String path :
                 List.of("/v1/status", "/v1/streams", "/healthz", "/readyz", "/metrics", "/openapi.json", "/")) {
-            InProcessCluster.waitUntil(path, () -> getOutsideStream(path).status() == 200);
+            InProcessCluster.waitUntil(path, () -> getPath(path).status() == 200);
         }
         assertThat(successfulRoutes).containsExactly(Route.values());
     }
@@ -105,6 +106,20 @@ class OpenApiTest {
         get("/keys/card/problems?min_position=x").requireProblem(400, "invalid_token", "min_position");
         get("/decisions/refund/outcomes/unknown").requireProblem(404, "not_found", "no outcome");
         get("/events").requireProblem(405, "method_not_allowed", "POST");
+    }
+
+    @Test
+    void marksOfAnAddedAggregateAreAsDescribed() throws IOException {
+        post("/events", formatEvent("before", "added", 1, "")).requireOk();
+        String schema = Files.readString(SCHEMA_FILE)
+                .replace("      device:\n", "      device:\n        count_1h: {function: count, window: 1h}\n");
+        try (VelocityClient client = cluster.connectClient()) {
+            client.submitMetadataCommand(
+                    new MetadataCommand.ApplySchema(1, "test", new SchemaSource(schema, false)), false);
+        }
+        InProcessCluster.waitUntil(
+                "the answer lists the aggregate",
+                () -> getPath(BASE + "/keys/device/added").body().contains("\"incomplete\":[\"count_1h\"]"));
     }
 
     @ParameterizedTest
@@ -205,7 +220,7 @@ class OpenApiTest {
         return checkResponse(BASE + target, http.post(addTimeout(BASE + target), body, headers));
     }
 
-    private RawHttpConnection.Response getOutsideStream(String path) {
+    private RawHttpConnection.Response getPath(String path) {
         try {
             return checkResponse(path, http.get(path));
         } catch (IOException exception) {

@@ -42,7 +42,7 @@ function formatDuration(millis) {
   if (millis >= 1000) {
     return `${(millis / 1000).toFixed(1)} s`;
   }
-  return `${Number.isInteger(millis) || millis >= 100 ? Math.round(millis) : millis.toPrecision(2)} ms`;
+  return `${Number.isInteger(millis) || millis >= 10 ? Math.round(millis) : millis.toPrecision(2)} ms`;
 }
 
 function formatBytes(byteCount) {
