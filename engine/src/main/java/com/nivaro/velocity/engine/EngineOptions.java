@@ -16,10 +16,6 @@ public record EngineOptions(
     public static final EngineOptions DEFAULTS =
             new EngineOptions(64L << 20, TimeUnit.SECONDS.toNanos(60), 16_384, 128L << 20);
 
-    public EngineOptions withCheckpointBytes(long value) {
-        return new EngineOptions(value, checkpointIntervalNanos, maxPendingRequests, maxOutboxBytes);
-    }
-
     public EngineOptions withCheckpointIntervalNanos(long value) {
         return new EngineOptions(checkpointBytes, value, maxPendingRequests, maxOutboxBytes);
     }

@@ -21,10 +21,6 @@ final class OutcomeFeed {
         return RecordKeys.createFeedKey(streamId, countByStream[streamId]++);
     }
 
-    long getOutcomeCount(int streamId) {
-        return countByStream[streamId];
-    }
-
     void writeCheckpoint(ByteWriter metadata) {
         for (long count : countByStream) {
             metadata.writeVarLong(count);

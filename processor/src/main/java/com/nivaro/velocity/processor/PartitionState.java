@@ -241,11 +241,6 @@ public final class PartitionState implements AutoCloseable {
         return components.windows().getKeyCount();
     }
 
-    /** Returns the native memory of the windows and recent records. */
-    public long getAllocatedBytes() {
-        return components.windows().getAllocatedBytes() + components.records().getAllocatedBytes();
-    }
-
     @Override
     public void close() {
         components.close();

@@ -89,11 +89,6 @@ public final class MetadataService {
         return result;
     }
 
-    /** Returns the newest state that this node knows, which may not be in effect yet. */
-    public MetadataState getState() {
-        return state;
-    }
-
     /** Returns this node's replica of the metadata group, or null if it has none. */
     public @Nullable RaftReplica getRaft() {
         return replica == null ? null : replica.raft;

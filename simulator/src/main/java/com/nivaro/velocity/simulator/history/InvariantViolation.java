@@ -6,14 +6,7 @@ import org.jspecify.annotations.Nullable;
 public final class InvariantViolation extends RuntimeException {
     private static final long serialVersionUID = 1;
 
-    private final Invariant invariant;
-
     public InvariantViolation(Invariant invariant, String description, @Nullable Throwable cause) {
         super(invariant + ": " + description, cause);
-        this.invariant = invariant;
-    }
-
-    public Invariant getInvariant() {
-        return invariant;
     }
 }

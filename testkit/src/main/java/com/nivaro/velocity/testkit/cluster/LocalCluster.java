@@ -157,16 +157,6 @@ public final class LocalCluster {
         Directories.deleteTree(Path.of(getStoppedNode(nodeId).dataDirectory()));
     }
 
-    /** Replaces {@code destination} with a copy of the data directory of a node that is stopped or paused. */
-    public void copyData(int nodeId, Path destination) {
-        Directories.copyTree(Path.of(getNode(nodeId).dataDirectory()), destination);
-    }
-
-    /** Replaces the data directory of a node that is not running with a copy of {@code source}. */
-    public void restoreData(int nodeId, Path source) {
-        Directories.copyTree(source, Path.of(getStoppedNode(nodeId).dataDirectory()));
-    }
-
     /** Deletes the tmpfs marker of a node that is not running, as a reboot of its machine would. */
     public void deleteMarker(int nodeId) {
         String name = "velocity-%s-%d.marker"
