@@ -1,14 +1,13 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.regex.Pattern;
@@ -63,12 +62,8 @@ public final class Credential {
 
     /** Returns the form in which nodes store {@code secretText}. 256 random bits need no salt and no slow hash. */
     public static String computeHash(String secretText) {
-        try {
-            byte[] digest = MessageDigest.getInstance("SHA-256").digest(secretText.getBytes(StandardCharsets.UTF_8));
-            return "sha256:" + HexFormat.of().formatHex(digest);
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("every JDK provides SHA-256", exception);
-        }
+        byte[] digest = Hashes.computeSha256(secretText.getBytes(StandardCharsets.UTF_8));
+        return "sha256:" + HexFormat.of().formatHex(digest);
     }
 
     /** Returns the text to send, such as after {@code Authorization: Bearer}. */

@@ -2,10 +2,9 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.PackedText;
 import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 
 /**
@@ -97,7 +96,7 @@ record DecisionBody(
 
     /** Returns what a binding fixes: the SHA-256 of the {@code var} stream and the {@code text} primary key. */
     byte[] computeFingerprint() {
-        return computeSha256(new ByteWriter()
+        return Hashes.computeSha256(new ByteWriter()
                 .writeVarLong(streamId)
                 .writeBytes(array, keyOffset, keyLength)
                 .toByteArray());
@@ -109,24 +108,16 @@ record DecisionBody(
         if (event.hasExplicitTime()) {
             identity.writeVarLong(event.time());
         }
-        return Arrays.copyOf(computeSha256(identity.toByteArray()), DECISION_ID_BYTES);
+        return Arrays.copyOf(Hashes.computeSha256(identity.toByteArray()), DECISION_ID_BYTES);
     }
 
     /** Returns the first 16 bytes of the SHA-256 of the idempotency key in UTF-8. */
     byte[] computeDecisionId() {
         byte[] idempotencyKey = readText(idempotencyKeyOffset).getBytes(StandardCharsets.UTF_8);
-        return Arrays.copyOf(computeSha256(idempotencyKey), DECISION_ID_BYTES);
+        return Arrays.copyOf(Hashes.computeSha256(idempotencyKey), DECISION_ID_BYTES);
     }
 
     private String readText(int offset) {
         return PackedText.read(new ByteReader(array, offset, array.length - offset));
-    }
-
-    private static byte[] computeSha256(byte[] content) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(content);
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK has no SHA-256", exception);
-        }
     }
 }

@@ -2,7 +2,6 @@ package com.nivaro.velocity.protocol;
 
 import java.util.Base64;
 import java.util.function.Function;
-import java.util.zip.CRC32C;
 
 /** The text form of tokens and cursors: URL-safe Base64 of a format byte, a content and the CRC-32C of both. */
 public enum OpaqueText {
@@ -27,7 +26,7 @@ public enum OpaqueText {
     }
 
     public String endEncoding(ByteWriter writer) {
-        writer.writeInt(computeChecksum(writer.getArray(), writer.getSize()));
+        writer.writeInt(Hashes.computeCrc32c(writer.getArray(), writer.getSize()));
         return ENCODER.encodeToString(writer.toByteArray());
     }
 
@@ -37,7 +36,7 @@ public enum OpaqueText {
             byte[] bytes = Base64.getUrlDecoder().decode(text);
             int length = bytes.length - Integer.BYTES;
             if (length < 1
-                    || LittleEndian.getInt(bytes, length) != computeChecksum(bytes, length)
+                    || LittleEndian.getInt(bytes, length) != Hashes.computeCrc32c(bytes, length)
                     || !ENCODER.encodeToString(bytes).equals(text)) {
                 throw new MalformedDataException("its checksum does not match");
             }
@@ -53,11 +52,5 @@ public enum OpaqueText {
             throw new VelocityException(
                     ErrorCode.INVALID_TOKEN, "malformed %s: %s".formatted(description, exception.getMessage()));
         }
-    }
-
-    private static int computeChecksum(byte[] array, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(array, 0, length);
-        return (int) checksum.getValue();
     }
 }

@@ -3,9 +3,9 @@ package com.nivaro.velocity.processor.window;
 import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
 import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
 
+import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.LittleEndian;
 import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 
 /**
  * The number of distinct values, exact up to {@code cap + 1}. An entry is (latest bucket of the value, two longs of the
@@ -33,11 +33,7 @@ public final class DistinctTable extends AggregateTable {
         this.cap = cap;
         indexes = new TreeTable(new SortedEntries.Layout(3, 2, false), window, allocator, blocks, _ -> {});
         index = indexes.getEntries();
-        try {
-            sha256 = MessageDigest.getInstance("SHA-256");
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK has no SHA-256", exception);
-        }
+        sha256 = Hashes.createSha256();
     }
 
     @Override

@@ -2,13 +2,13 @@ package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.LittleEndian;
 import com.nivaro.velocity.storage.wal.DirectFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
 /** Small files that end with the CRC-32C of their content, and are replaced as a whole. */
@@ -16,14 +16,15 @@ public final class ChecksummedFile {
     private ChecksummedFile() {}
 
     public static byte[] appendChecksum(ByteWriter content) {
-        return content.writeInt(computeChecksum(content.getArray(), content.getSize()))
+        return content.writeInt(Hashes.computeCrc32c(content.getArray(), content.getSize()))
                 .toByteArray();
     }
 
     /** Returns a reader of the content, or null if the checksum is wrong. */
     public static @Nullable ByteReader verifyContent(byte[] bytes) {
         int contentLength = bytes.length - Integer.BYTES;
-        return contentLength > 0 && LittleEndian.getInt(bytes, contentLength) == computeChecksum(bytes, contentLength)
+        return contentLength > 0
+                        && LittleEndian.getInt(bytes, contentLength) == Hashes.computeCrc32c(bytes, contentLength)
                 ? new ByteReader(bytes, 0, contentLength)
                 : null;
     }
@@ -34,11 +35,5 @@ public final class ChecksummedFile {
         DirectFiles.syncPath(temporary);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         DirectFiles.syncPath(file.resolveSibling("."));
-    }
-
-    private static int computeChecksum(byte[] bytes, int length) {
-        CRC32C checksum = new CRC32C();
-        checksum.update(bytes, 0, length);
-        return (int) checksum.getValue();
     }
 }

@@ -2,8 +2,7 @@ package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
+import com.nivaro.velocity.protocol.Hashes;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +27,7 @@ public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, long 
     public byte[] computeClusterFingerprint() {
         ByteWriter writer = new ByteWriter();
         writeClusterSettings(writer);
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(writer.toByteArray());
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("every JDK provides SHA-256", exception);
-        }
+        return Hashes.computeSha256(writer.toByteArray());
     }
 
     /** Returns null if the checksum is wrong. */

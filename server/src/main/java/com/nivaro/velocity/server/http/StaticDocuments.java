@@ -2,11 +2,10 @@ package com.nivaro.velocity.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.nivaro.velocity.protocol.Hashes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.util.Base64;
 import java.util.Objects;
 import java.util.stream.Collectors;
@@ -51,12 +50,8 @@ final class StaticDocuments {
     }
 
     private static String formatHashSource(String text) {
-        try {
-            byte[] hash = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-            return "'sha256-" + Base64.getEncoder().encodeToString(hash) + "'";
-        } catch (NoSuchAlgorithmException exception) {
-            throw new IllegalStateException("the JDK has no SHA-256", exception);
-        }
+        byte[] hash = Hashes.computeSha256(text.getBytes(UTF_8));
+        return "'sha256-" + Base64.getEncoder().encodeToString(hash) + "'";
     }
 
     /** Converts CRLF to LF, as a browser does before it hashes inline content. */
