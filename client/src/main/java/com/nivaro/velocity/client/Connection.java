@@ -3,6 +3,7 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.Limits;
@@ -266,19 +267,22 @@ final class Connection {
 
     /** Receives the events of one socket, and ignores them once that socket has been replaced. */
     private final class SocketHandler extends ChannelInboundHandlerAdapter {
-        private final FrameSplitter splitter = new FrameSplitter();
+        private static final int MAX_FRAME_BYTES = 64 * 1024 * 1024;
+
+        private final FrameBuffer frames = new FrameBuffer();
 
         @Override
         public void channelRead(ChannelHandlerContext context, Object message) {
             try {
-                splitter.addBytes((ByteBuf) message);
+                ByteBuf input = (ByteBuf) message;
+                frames.addInput(input, input.readableBytes(), ByteBuf::readBytes);
             } finally {
                 ReferenceCountUtil.release(message);
             }
             while (context.channel().equals(channel)) {
                 probing = false;
                 silentCheckCount = 0;
-                ByteReader frame = splitter.pollFrame();
+                ByteReader frame = frames.pollFrame(MAX_FRAME_BYTES);
                 if (frame == null) {
                     return;
                 }

@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.NodeConfig;
-import io.netty.buffer.Unpooled;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -41,7 +42,8 @@ public final class HelloTarget implements FuzzTarget {
         FrameBuffer frames = new FrameBuffer();
         try {
             for (int offset = 0; offset < input.length; offset += READ_BYTES) {
-                frames.addInput(Unpooled.wrappedBuffer(input, offset, Math.min(READ_BYTES, input.length - offset)));
+                int length = Math.min(READ_BYTES, input.length - offset);
+                frames.addInput(ByteBuffer.wrap(input, offset, length), length, ByteBuffer::get);
                 ByteReader frame;
                 while ((frame = frames.pollFrame(NodeHello.MAX_FRAME_BYTES)) != null) {
                     decodeFrame(frame.readBytes(frame.getRemaining()));

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;

@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.ClientSession;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.network;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.PartitionOwner;

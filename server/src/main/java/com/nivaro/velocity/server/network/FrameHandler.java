@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import io.netty.buffer.ByteBuf;
@@ -78,7 +79,9 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
 
     @Override
     public final void channelRead(ChannelHandlerContext context, Object message) {
-        frames.addInput((ByteBuf) message);
+        ByteBuf input = (ByteBuf) message;
+        frames.addInput(input, input.readableBytes(), ByteBuf::readBytes);
+        input.release();
         receiveBufferedFrames();
     }
 

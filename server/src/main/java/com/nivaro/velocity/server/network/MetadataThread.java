@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.ShardStatus;

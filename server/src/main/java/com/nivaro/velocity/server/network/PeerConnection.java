@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import io.netty.channel.Channel;
 
 /** An incoming connection from a shard of another node. */

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.server.threads.FatalErrors;

@@ -13,6 +13,7 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ReplicaReport;

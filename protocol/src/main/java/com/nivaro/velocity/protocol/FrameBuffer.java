@@ -1,35 +1,33 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.protocol;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.LittleEndian;
-import com.nivaro.velocity.protocol.MalformedDataException;
-import io.netty.buffer.ByteBuf;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Splits a byte stream into length-prefixed frames. It grows with the bytes received, not with announced lengths. */
-final class FrameBuffer {
+public final class FrameBuffer {
     private ByteWriter bytes = new ByteWriter();
     private final ByteReader frame = new ByteReader();
     private int readOffset;
 
-    /** Appends the content of {@code input}, and releases it. */
-    void addInput(ByteBuf input) {
+    /** Copies bytes out of a transport's buffer, as {@code ByteBuf::readBytes} does. */
+    public interface InputReader<T> {
+        void readBytes(T input, byte[] target, int offset, int length);
+    }
+
+    /** Appends the next {@code length} bytes of {@code input}, and invalidates the last frame. */
+    public <T> void addInput(T input, int length, InputReader<T> reader) {
         if (readOffset > 0) {
             int remaining = bytes.getSize() - readOffset;
             System.arraycopy(bytes.getArray(), readOffset, bytes.getArray(), 0, remaining);
             bytes.truncate(remaining);
             readOffset = 0;
         }
-        int length = input.readableBytes();
         int offset = bytes.reserveBytes(length);
-        input.readBytes(bytes.getArray(), offset, length).release();
+        reader.readBytes(input, bytes.getArray(), offset, length);
     }
 
     /** Returns the next frame without its prefix, valid until the next call, or null if it is incomplete. */
-    @Nullable
-    ByteReader pollFrame(int maxFrameBytes) {
+    public @Nullable ByteReader pollFrame(int maxFrameBytes) {
         int available = bytes.getSize() - readOffset - Integer.BYTES;
         if (available < 0) {
             return null;
@@ -46,17 +44,17 @@ final class FrameBuffer {
     }
 
     /** Returns whether the unread bytes start with the type and major version of a TLS handshake record. */
-    boolean startsWithTlsHandshake() {
+    public boolean startsWithTlsHandshake() {
         byte[] array = bytes.getArray();
         return bytes.getSize() - readOffset >= 2 && array[readOffset] == 0x16 && array[readOffset + 1] == 0x03;
     }
 
-    int getCapacityBytes() {
+    public int getCapacityBytes() {
         return bytes.getArray().length;
     }
 
     /** Shrinks the buffer to the bytes that have not been polled, if that halves it. */
-    void shrinkBuffer() {
+    public void shrinkBuffer() {
         if (bytes.getSize() - readOffset > getCapacityBytes() / 2) {
             return;
         }
@@ -66,7 +64,7 @@ final class FrameBuffer {
         readOffset = 0;
     }
 
-    byte[] takeRemainingBytes() {
+    public byte[] takeRemainingBytes() {
         byte[] remaining = Arrays.copyOfRange(bytes.getArray(), readOffset, bytes.getSize());
         readOffset = bytes.getSize();
         return remaining;
