@@ -22,7 +22,6 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.net.Proxy;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -33,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.net.ssl.HttpsURLConnection;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -220,10 +220,13 @@ final class SchemaCommandsTest {
     }
 
     private static JsonNode readOverHttp(LocalCluster cluster, String path) throws IOException {
-        URLConnection connection = URI.create(
-                        cluster.getNode(1).httpUrl() + "/v1/streams/%s?timeout_ms=30000".formatted(path))
-                .toURL()
-                .openConnection(Proxy.NO_PROXY);
+        HttpsURLConnection connection = (HttpsURLConnection)
+                URI.create(cluster.getNode(1).httpUrl() + "/v1/streams/%s?timeout_ms=30000".formatted(path))
+                        .toURL()
+                        .openConnection(Proxy.NO_PROXY);
+        connection.setSSLSocketFactory(Objects.requireNonNull(cluster.getAuthority())
+                .createSslContext(null)
+                .getSocketFactory());
         connection.setRequestProperty(
                 "Authorization",
                 "Bearer " + Objects.requireNonNull(cluster.createCredential()).getSecret());
