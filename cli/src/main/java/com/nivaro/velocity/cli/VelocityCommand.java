@@ -1,5 +1,22 @@
 package com.nivaro.velocity.cli;
 
+import com.nivaro.velocity.cli.admin.BackupCommand;
+import com.nivaro.velocity.cli.admin.CheckpointCommand;
+import com.nivaro.velocity.cli.admin.NodeCommand;
+import com.nivaro.velocity.cli.admin.RebalanceCommand;
+import com.nivaro.velocity.cli.admin.RestoreCommand;
+import com.nivaro.velocity.cli.admin.SchemaCommand;
+import com.nivaro.velocity.cli.admin.StatusCommand;
+import com.nivaro.velocity.cli.data.AppendCommand;
+import com.nivaro.velocity.cli.data.ConnectCommand;
+import com.nivaro.velocity.cli.data.DecideCommand;
+import com.nivaro.velocity.cli.data.GetCommand;
+import com.nivaro.velocity.cli.data.ImportCommand;
+import com.nivaro.velocity.cli.testing.BenchmarkCommand;
+import com.nivaro.velocity.cli.testing.ClusterCommand;
+import com.nivaro.velocity.cli.testing.DemoCommand;
+import com.nivaro.velocity.cli.testing.FaultTestCommand;
+import com.nivaro.velocity.cli.testing.LoadCommand;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

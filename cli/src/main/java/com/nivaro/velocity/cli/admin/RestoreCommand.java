@@ -1,0 +1,127 @@
+package com.nivaro.velocity.cli.admin;
+
+import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.cli.common.ClusterShapeOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.backup.BackupSummary;
+import com.nivaro.velocity.server.backup.NodeRestore;
+import com.nivaro.velocity.server.backup.StoredBackups;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.cluster.RestoredCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+import tools.jackson.databind.node.JsonNodeFactory;
+
+/** {@code velocity restore}. */
+@Command(
+        name = "restore",
+        description = "Make a new cluster from a backup in SOURCE: a local one, or one node of any cluster.",
+        subcommands = RestoreCommand.AcceptCommand.class)
+public final class RestoreCommand implements Callable<Integer> {
+    @Spec
+    private @Nullable CommandSpec spec;
+
+    @Option(names = "--directory", paramLabel = "D", description = "Create and start a local cluster in D.")
+    private @Nullable Path directory;
+
+    @Option(names = "--config", paramLabel = "F", description = "Fill the empty data directory of the node in F.")
+    private @Nullable Path configFile;
+
+    @Option(names = "--id", paramLabel = "ID", description = "Default: the newest backup.")
+    private @Nullable String id;
+
+    @Option(
+            names = "--secret-file",
+            paramLabel = "F",
+            description = "With --directory: the secret of the cluster that was backed up.")
+    private @Nullable Path secretFile;
+
+    @Option(names = "--json", description = "Print the result as JSON.")
+    private boolean isJson;
+
+    @Mixin
+    private ClusterShapeOptions shape = new ClusterShapeOptions();
+
+    @Parameters(paramLabel = "SOURCE", arity = "0..1", description = "The directory of the backups.")
+    private @Nullable Path source;
+
+    @Command(
+            name = "accept",
+            description = "Allow decisions on a restored cluster. One made after the backup can be approved again.")
+    static final class AcceptCommand extends ClientCommand {
+        @Override
+        protected Output sendRequests(VelocityClient client) {
+            Instant lostSince = client.acceptRestore()
+                    .orElseThrow(() -> new IllegalStateException("the cluster was not restored from a backup"));
+            return new Output(
+                    JsonNodeFactory.instance
+                            .objectNode()
+                            .put("status", "accepted")
+                            .put("lost_since", lostSince.toEpochMilli())
+                            .toString(),
+                    "accepted the loss of the writes between %s and the restore%n".formatted(lostSince));
+        }
+    }
+
+    @Override
+    public Integer call() throws IOException {
+        if (source == null || (directory == null) == (configFile == null)) {
+            throw new ParameterException(
+                    Objects.requireNonNull(spec).commandLine(), "give SOURCE and one of --directory and --config");
+        }
+        NodeRestore restore = new StoredBackups(source).openBackup(id);
+        UUID clusterId = directory == null
+                ? restoreNode(restore, Objects.requireNonNull(configFile))
+                : restoreLocalCluster(restore, directory);
+        BackupSummary backup = restore.getSummary();
+        BackupCommand.printResult(
+                BackupCommand.describeBackup("restored", backup)
+                        .put("cluster_id", clusterId.toString())
+                        .put("lost_since", backup.cutTime().toEpochMilli()),
+                isJson);
+        System.err.printf(
+                "Writes between %s and now (%s) may be lost. Decisions are refused until you run"
+                        + " `velocity restore accept %s`.%n",
+                backup.cutTime(),
+                Instant.now().truncatedTo(ChronoUnit.MILLIS),
+                directory == null ? "--servers HOST:PORT" : "--directory " + directory);
+        return ExitCode.OK;
+    }
+
+    private UUID restoreLocalCluster(NodeRestore restore, Path clusterDirectory) throws IOException {
+        UUID clusterId = restore.createClusterId();
+        new LocalCluster(clusterDirectory)
+                .restoreCluster(
+                        shape.getSettings(),
+                        new RestoredCluster(
+                                clusterId, restore.getSummary().partitionCount(), restore.getSchemaText(), secretFile),
+                        nodeConfigFile -> restoreNode(restore, nodeConfigFile));
+        return clusterId;
+    }
+
+    private static UUID restoreNode(NodeRestore restore, Path nodeConfigFile) {
+        NodeConfig config = NodeConfig.load(nodeConfigFile);
+        try {
+            restore.restoreNode(config, System.err::println);
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+        return config.layout().getClusterId();
+    }
+}

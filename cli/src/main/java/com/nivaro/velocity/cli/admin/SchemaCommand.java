@@ -1,0 +1,110 @@
+package com.nivaro.velocity.cli.admin;
+
+import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.SchemaChanges;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SchemaException;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.SchemaSource;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.node.JsonNodeFactory;
+import tools.jackson.databind.node.ObjectNode;
+
+/** {@code velocity schema}. */
+@Command(
+        name = "schema",
+        description = "Show, check or change the schema.",
+        subcommands = {SchemaCommand.Show.class, SchemaCommand.Check.class, SchemaApplyCommand.class})
+public final class SchemaCommand {
+    private SchemaCommand() {}
+
+    /** The text output is a valid schema file. */
+    @Command(name = "show", description = "Print the cluster's schema, and its incomplete aggregates as comments.")
+    static final class Show extends ClientCommand {
+        @Option(
+                names = "--schema-version",
+                paramLabel = "N",
+                description = "Print an earlier version (default: the latest).")
+        private @Nullable Integer version;
+
+        @Override
+        protected Output sendRequests(VelocityClient client) {
+            List<SchemaProgress> partitions = client.getSchemaProgress();
+            List<SchemaSource> sources = SchemaReport.readSources(client, partitions);
+            int shownVersion = version == null ? sources.size() : version;
+            if (shownVersion < 1 || shownVersion > sources.size()) {
+                throw new IllegalArgumentException(
+                        "--schema-version=%d is outside 1 to %d".formatted(shownVersion, sources.size()));
+            }
+            String text = sources.get(shownVersion - 1).text();
+            SchemaReport report = new SchemaReport(shownVersion, "schema version " + shownVersion);
+            if (shownVersion == sources.size()) {
+                report.addProgress(client.getSchema(), partitions);
+            }
+            report.getJson().put("text", text);
+            return new Output(report.getJson().toString(), report.getText().replaceAll("(?m)^", "# ") + text);
+        }
+    }
+
+    @Command(name = "check", description = "Validate a schema file without a cluster.")
+    static final class Check implements Callable<Integer> {
+        @Parameters(paramLabel = "FILE", description = "The schema.")
+        private Path file = Path.of("");
+
+        @Option(names = "--previous", paramLabel = "F", description = "Also check that FILE can follow the schema F.")
+        private @Nullable Path previousFile;
+
+        @Option(names = "--json", description = "Print the result as JSON.")
+        private boolean isJson;
+
+        @Override
+        public Integer call() {
+            ObjectNode json = JsonNodeFactory.instance.objectNode().put("valid", true);
+            String text = file + " is valid\n";
+            try {
+                if (previousFile == null) {
+                    Schema.parse(readFile(file), file.toString());
+                } else {
+                    Schema previous = Schema.parse(readFile(previousFile), previousFile.toString());
+                    Schema next = previous.parseSuccessor(new SchemaSource(readFile(file), false), file.toString());
+                    text += SchemaReport.describeChanges(new SchemaChanges(previous, next, List.of()), false, json);
+                }
+            } catch (SchemaException mistake) {
+                printMistake(mistake, isJson);
+                throw mistake;
+            }
+            new ClientCommand.Output(json.toString(), text).printResult(isJson);
+            return ExitCode.OK;
+        }
+    }
+
+    /** The message also goes to standard error, as that of every failed command does. */
+    static void printMistake(SchemaException mistake, boolean isJson) {
+        if (isJson) {
+            System.out.println(JsonNodeFactory.instance
+                    .objectNode()
+                    .put("valid", false)
+                    .put("line", mistake.getLine())
+                    .put("error", mistake.getMessage()));
+        }
+    }
+
+    static String readFile(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException failure) {
+            throw new UncheckedIOException("cannot read %s as UTF-8 text".formatted(file), failure);
+        }
+    }
+}

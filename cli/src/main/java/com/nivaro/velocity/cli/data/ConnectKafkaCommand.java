@@ -1,0 +1,147 @@
+package com.nivaro.velocity.cli.data;
+
+import com.nivaro.velocity.cli.common.ClusterOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.VelocityClientBuilder;
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.kafka.ConnectorOptions;
+import com.nivaro.velocity.kafka.KafkaConnector;
+import com.nivaro.velocity.kafka.RecordMapping;
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code velocity connect kafka}. */
+@Command(
+        name = "kafka",
+        description = "Append the JSON records of Kafka topics, each once. On SIGTERM it commits and exits.")
+final class ConnectKafkaCommand implements Callable<Integer> {
+    @Mixin
+    private ClusterOptions cluster = new ClusterOptions();
+
+    @Mixin
+    private IngestOptions ingest = new IngestOptions();
+
+    @Option(names = "--bootstrap-servers", paramLabel = "HOST:PORT,...", description = "Addresses of Kafka brokers.")
+    private @Nullable String bootstrapServers;
+
+    @Option(
+            names = "--kafka-properties",
+            paramLabel = "F",
+            description = "Kafka client properties, such as TLS and SASL.")
+    private @Nullable Path propertiesFile;
+
+    @Option(names = "--topic", paramLabel = "TOPIC", required = true, split = ",", description = "Repeatable.")
+    private List<String> topics = new ArrayList<>();
+
+    @Option(
+            names = "--dead-letter-topic",
+            paramLabel = "TOPIC",
+            required = true,
+            description = "Receives rejected records.")
+    private String deadLetterTopic = "";
+
+    @Option(
+            names = "--group",
+            paramLabel = "ID",
+            description = "The consumer group (default: group.id, or velocity-STREAM).")
+    private @Nullable String groupId;
+
+    @Option(
+            names = "--map",
+            paramLabel = "FIELD=SOURCE",
+            description =
+                    "The source of id, time or a field: value.PATH, key, key.PATH, header.NAME, timestamp or none (default: value.FIELD). Repeatable.")
+    private Map<String, String> sources = new LinkedHashMap<>();
+
+    @Option(
+            names = "--metrics-address",
+            paramLabel = "HOST:PORT",
+            description = "Serve Prometheus metrics at /metrics.")
+    private @Nullable String metricsAddress;
+
+    @Option(names = "--stop-at-end", description = "Exit when the assigned partitions have no further record.")
+    private boolean stopsAtEnd;
+
+    @Option(names = "--timeout", paramLabel = "DURATION", description = "Of one attempt of an append (default: 10s).")
+    private Duration timeout = Duration.ofSeconds(10);
+
+    private volatile boolean isStopRequested;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        CompletableFuture<Integer> exitCode = new CompletableFuture<>();
+        Thread shutdownHook = new Thread(() -> stopAndExit(exitCode), "shutdown");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        try {
+            runConnector();
+            exitCode.complete(ExitCode.OK);
+            return ExitCode.OK;
+        } finally {
+            exitCode.complete(ExitCode.SOFTWARE);
+        }
+    }
+
+    private void runConnector() throws IOException, InterruptedException {
+        try (VelocityClient client = cluster.connectClient(timeout)) {
+            EventFormat format = ingest.createFormat(client);
+            String stream = format.getStreamName();
+            KafkaConnector connector = new KafkaConnector(
+                    createOptions(stream),
+                    new RecordMapping(format, sources),
+                    message -> System.err.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message));
+            long startNanos = System.nanoTime();
+            IngestSummary summary = IngestSummary.createSince(
+                    startNanos,
+                    connector.runConnector(event -> client.appendAsync(stream, event), () -> isStopRequested));
+            System.out.println(cluster.isJson() ? summary.createJson().toString() : summary.formatText());
+        }
+    }
+
+    // The JVM would report a requested stop as a failure, with status 143.
+    private void stopAndExit(CompletableFuture<Integer> exitCode) {
+        if (!exitCode.isDone()) {
+            isStopRequested = true;
+            Runtime.getRuntime().halt(exitCode.join());
+        }
+    }
+
+    private ConnectorOptions createOptions(String stream) throws IOException {
+        Properties properties = new Properties();
+        if (propertiesFile != null) {
+            try (Reader reader = Files.newBufferedReader(propertiesFile)) {
+                properties.load(reader);
+            }
+        }
+        Map<String, String> clientProperties = new HashMap<>();
+        properties.forEach((name, value) -> clientProperties.put(name.toString(), value.toString()));
+        if (bootstrapServers != null) {
+            clientProperties.put("bootstrap.servers", bootstrapServers);
+        }
+        return new ConnectorOptions(
+                clientProperties,
+                topics,
+                Objects.requireNonNullElse(groupId, clientProperties.getOrDefault("group.id", "velocity-" + stream)),
+                deadLetterTopic,
+                metricsAddress == null ? null : VelocityClientBuilder.parseAddress(metricsAddress),
+                stopsAtEnd);
+    }
+}

@@ -1,0 +1,71 @@
+package com.nivaro.velocity.cli.data;
+
+import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.server.http.ResultJson;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code velocity get}. */
+@Command(name = "get", description = "Print the aggregates of a key, its state, or one of its events.")
+public final class GetCommand extends ClientCommand {
+    @Parameters(index = "0", paramLabel = "STREAM")
+    private String stream = "";
+
+    @Parameters(index = "1", paramLabel = "KEY_NAME")
+    private String keyName = "";
+
+    @Parameters(
+            index = "2",
+            paramLabel = "KEY_VALUE",
+            description = "For a composite key, its values separated by commas.")
+    private String keyValue = "";
+
+    @Option(names = "--event-id", paramLabel = "ID", description = "Print this event. KEY_NAME is the primary key.")
+    private @Nullable String eventId;
+
+    @Option(names = "--state", description = "Print the state fields. KEY_NAME is the primary key.")
+    private boolean printsState;
+
+    @Option(names = "--min-position", paramLabel = "TOKEN", description = "Reflect at least this token. Repeatable.")
+    private List<String> tokens = new ArrayList<>();
+
+    @Option(names = "--max-staleness", paramLabel = "DURATION", description = "Accept an answer this old (default: 0).")
+    private Duration maxStaleness = Duration.ZERO;
+
+    @Option(names = "--node", paramLabel = "ID", description = "Ask only this node.")
+    private int nodeId = NodeAddress.NO_NODE;
+
+    @Override
+    protected Output sendRequests(VelocityClient client) {
+        ReadOptions options =
+                ReadOptions.DEFAULTS.withMaxStaleness(maxStaleness).withPinnedNode(nodeId);
+        for (String token : tokens) {
+            options = options.withMinPosition(Token.parse(token));
+        }
+        if (printsState) {
+            if (eventId != null) {
+                throw new IllegalArgumentException("--state and --event-id exclude each other");
+            }
+            return new Output(ResultJson.toJson(client.readState(stream, keyName, keyValue, options)));
+        }
+        if (eventId == null) {
+            return new Output(ResultJson.toJson(client.read(stream, keyName, keyValue, options)));
+        }
+        if (client.getSchema().streams().stream()
+                .anyMatch(candidate -> candidate.name().equals(stream)
+                        && !candidate.keys().getFirst().name().equals(keyName))) {
+            throw new IllegalArgumentException(
+                    "--event-id needs the primary key of %s, which is not '%s'".formatted(stream, keyName));
+        }
+        return new Output(ResultJson.toJson(client.readEvent(stream, keyValue, eventId, options)));
+    }
+}

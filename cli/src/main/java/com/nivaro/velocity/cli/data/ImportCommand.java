@@ -1,0 +1,118 @@
+package com.nivaro.velocity.cli.data;
+
+import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.IngestCounts;
+import com.nivaro.velocity.ingest.file.FileImporter;
+import com.nivaro.velocity.ingest.file.ImportOptions;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.apache.commons.io.input.BoundedInputStream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ArrayNode;
+
+/** {@code velocity import}. */
+@Command(name = "import", description = "Append the rows of a CSV or JSON Lines file. Safe to repeat.")
+public final class ImportCommand extends ClientCommand {
+    private static final int MAX_JSON_REJECTION_COUNT = 1_000;
+
+    @Mixin
+    private IngestOptions ingest = new IngestOptions();
+
+    @Parameters(index = "1", paramLabel = "FILE", description = "- for standard input.")
+    private Path file = Path.of("");
+
+    @Option(
+            names = "--column",
+            paramLabel = "FIELD=NAME",
+            description = "The file's name for id, time or a field. Repeatable.")
+    private Map<String, String> sourceNames = new LinkedHashMap<>();
+
+    @Option(names = "--ignore-unknown-columns", description = "Skip the columns that are not id, time or a field.")
+    private boolean ignoresUnknownColumns;
+
+    @Option(names = "--encoding", paramLabel = "CHARSET", description = "Without a byte-order mark (default: UTF-8).")
+    private Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--max-rate", paramLabel = "N", description = "Rows per second (default: 0, no limit).")
+    private long maxRowsPerSecond;
+
+    @Override
+    protected Output sendRequests(VelocityClient client) {
+        EventFormat format = ingest.createFormat(client);
+        boolean isStandardInput = file.toString().equals("-");
+        if (Files.isDirectory(file)) {
+            throw new IllegalArgumentException(file + " is a directory");
+        }
+        try (BoundedInputStream input = BoundedInputStream.builder()
+                .setInputStream(isStandardInput ? System.in : Files.newInputStream(file))
+                .get()) {
+            Reporter reporter = new Reporter(input, isStandardInput ? 0 : Files.size(file));
+            return reporter.createOutput(new FileImporter(
+                            event -> client.appendAsync(format.getStreamName(), event),
+                            format,
+                            new ImportOptions(encoding, sourceNames, ignoresUnknownColumns, maxRowsPerSecond),
+                            reporter)
+                    .importRows(input));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Prints progress and every rejection on standard error. */
+    private static final class Reporter implements FileImporter.Listener {
+        private final long startNanos = System.nanoTime();
+        private final ArrayNode rejections = JsonMapper.shared().createArrayNode();
+        private final BoundedInputStream input;
+
+        /** 0 for a pipe. */
+        private final long fileSizeBytes;
+
+        Reporter(BoundedInputStream input, long fileSizeBytes) {
+            this.input = input;
+            this.fileSizeBytes = fileSizeBytes;
+        }
+
+        @Override
+        public void reportRejection(long lineNumber, VelocityException cause) {
+            String code = cause.getCode().getExternalName();
+            reportMessage("line %d: %s: %s".formatted(lineNumber, code, cause.getMessage()));
+            if (rejections.size() < MAX_JSON_REJECTION_COUNT) {
+                rejections.addObject().put("line", lineNumber).put("code", code).put("message", cause.getMessage());
+            }
+        }
+
+        @Override
+        public void reportProgress(IngestCounts counts) {
+            String percentage = fileSizeBytes == 0 ? "" : 100 * input.getCount() / fileSizeBytes + "%: ";
+            reportMessage(
+                    percentage + IngestSummary.createSince(startNanos, counts).formatText());
+        }
+
+        @Override
+        public void reportMessage(String message) {
+            System.err.println(message);
+        }
+
+        Output createOutput(IngestCounts counts) {
+            IngestSummary summary = IngestSummary.createSince(startNanos, counts);
+            return new Output(
+                    summary.createJson().set("rejections", rejections).toString(),
+                    summary.formatText() + "\n",
+                    counts.rejectedCount() == 0 ? ExitCode.OK : ExitCode.SOFTWARE);
+        }
+    }
+}

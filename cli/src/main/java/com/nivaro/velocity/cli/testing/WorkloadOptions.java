@@ -1,0 +1,41 @@
+package com.nivaro.velocity.cli.testing;
+
+import com.nivaro.velocity.testkit.load.Workload;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select a workload and override its parameters, apart from the rate. */
+final class WorkloadOptions {
+    @Option(names = "--workload", paramLabel = "F", description = "A workload file. Default: workloads/peak.yaml.")
+    private @Nullable Path workloadFile;
+
+    @Option(names = "--duration", paramLabel = "60s", description = "The measured time.")
+    private @Nullable String duration;
+
+    @Option(names = "--warmup", paramLabel = "3s", description = "Traffic before that, which is not measured.")
+    private @Nullable String warmup;
+
+    @Option(names = "--seed", paramLabel = "N", description = "The seed of the traffic.")
+    private @Nullable String seed;
+
+    @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Any parameter of workloads/peak.yaml.")
+    private Map<String, String> overrides = new LinkedHashMap<>();
+
+    /** A null {@code rate} keeps the workload's. */
+    Workload loadWorkload(@Nullable String rate) {
+        addOverride("rate", rate);
+        addOverride("duration", duration);
+        addOverride("warmup", warmup);
+        addOverride("seed", seed);
+        return Workload.load(workloadFile, overrides);
+    }
+
+    private void addOverride(String name, @Nullable String value) {
+        if (value != null) {
+            overrides.put(name, value);
+        }
+    }
+}
