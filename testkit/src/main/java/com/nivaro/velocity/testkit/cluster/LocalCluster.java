@@ -10,19 +10,16 @@ import com.nivaro.velocity.testkit.load.LoadOptions;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
 import com.nivaro.velocity.testkit.os.Directories;
-import com.nivaro.velocity.testkit.os.Polling;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -33,11 +30,9 @@ import org.jspecify.annotations.Nullable;
  * and control it. Thread-safe.
  */
 public final class LocalCluster {
-    private static final Duration SERVING_TIMEOUT = Duration.ofMinutes(2);
-
     private final ClusterFiles files;
     private final Installation installation;
-    private final Map<Integer, Long> logOffsetsByNodeId = new ConcurrentHashMap<>();
+    private final NodeLauncher launcher;
 
     /** Neither reads nor creates {@code directory}. */
     public LocalCluster(Path directory) {
@@ -51,6 +46,7 @@ public final class LocalCluster {
             throw new UncheckedIOException(exception);
         }
         this.installation = installation;
+        this.launcher = new NodeLauncher(files, installation);
     }
 
     /** Creates the cluster or adds the nodes that it lacks, starts those that are not running, and waits until all serve. */
@@ -69,16 +65,18 @@ public final class LocalCluster {
             prepareCluster(settings);
             for (LocalNode node : getNodes()) {
                 files.editNodeConfig(node, config -> nodeSettings.forEach(config::put));
-                launchUnlessRunning(node.id());
+                launcher.launchUnlessRunning(node.id());
             }
         });
         waitUntilServing();
         int missingCount =
                 Objects.requireNonNullElse(settings.nodeCount(), 0) - getNodes().size();
         if (missingCount > 0) {
-            try (VelocityClient client = connectClient(SERVING_TIMEOUT)) {
+            try (VelocityClient client = connectClient(NodeLauncher.SERVING_TIMEOUT)) {
                 ClusterScaler scaler = new ClusterScaler(client, this, System.err::println);
-                scaler.waitForMoves(scaler.addLocalNodes(scaler.chooseZones(missingCount), List.of()), SERVING_TIMEOUT);
+                scaler.waitForMoves(
+                        scaler.addLocalNodes(scaler.chooseZones(missingCount), List.of()),
+                        NodeLauncher.SERVING_TIMEOUT);
             }
         }
     }
@@ -123,7 +121,7 @@ public final class LocalCluster {
 
     /** Starts the node unless it is running. Does not wait until it serves. */
     public void startNode(int nodeId) {
-        files.runLocked(() -> launchUnlessRunning(nodeId));
+        files.runLocked(() -> launcher.launchUnlessRunning(nodeId));
     }
 
     /** Sends SIGTERM, on which the node hands its partitions over, and waits for the exit. */
@@ -175,22 +173,7 @@ public final class LocalCluster {
     }
 
     void waitUntilServing(List<LocalNode> nodes) {
-        List<LocalNode> pendingNodes = new ArrayList<>(nodes);
-        ReadinessProbe probe = new ReadinessProbe(getAuthority());
-        boolean allServe = Polling.waitUntil(SERVING_TIMEOUT, () -> {
-            for (LocalNode node : nodes) {
-                if (!node.getProcess().isRunning()) {
-                    throw new IllegalStateException(describeNodeFailure(node, "exited"));
-                }
-            }
-            pendingNodes.removeIf(probe::isServing);
-            return pendingNodes.isEmpty();
-        });
-        if (!allServe) {
-            throw new IllegalStateException(describeNodeFailure(
-                    pendingNodes.getFirst(),
-                    "does not serve after %d s (see `velocity status`)".formatted(SERVING_TIMEOUT.toSeconds())));
-        }
+        launcher.waitUntilServing(nodes, new ReadinessProbe(getAuthority()));
     }
 
     public Path getDirectory() {
@@ -318,23 +301,6 @@ public final class LocalCluster {
         files.writeState(state);
     }
 
-    private void launchUnlessRunning(int nodeId) {
-        ClusterState state = getState();
-        LocalNode node = state.getNode(nodeId);
-        if (node.getProcess().isRunning()) {
-            return;
-        }
-        files.writeNodeConfig(state, node);
-        List<String> command = new ArrayList<>(CpuSet.parseList(node.cpus()).getCommandPrefix());
-        if (state.lab() != null) {
-            command.addAll(state.lab().getNodeCommandPrefix(node.zone()));
-        }
-        command.addAll(installation.createNodeCommand(
-                node.getConfigFile(), state.plan().cpusPerNode() > 0));
-        logOffsetsByNodeId.put(nodeId, node.getLogFile().toFile().length());
-        files.writeState(state.withPid(nodeId, DetachedProcess.startProcess(command, node.getLogFile())));
-    }
-
     private void stopNodesAndLab() {
         stopProcesses(getState());
         // Without markers, the replicas verify each other at the next start, which starts all of them.
@@ -355,10 +321,5 @@ public final class LocalCluster {
             throw new IllegalStateException("node id=%d is running; stop or kill it first".formatted(nodeId));
         }
         return node;
-    }
-
-    private String describeNodeFailure(LocalNode node, String failure) {
-        String logTail = DetachedProcess.readLogTail(node.getLogFile(), logOffsetsByNodeId.getOrDefault(node.id(), 0L));
-        return "node %d %s. The end of %s:%n%s".formatted(node.id(), failure, node.getLogFile(), logTail);
     }
 }
