@@ -1,13 +1,12 @@
 package com.nivaro.velocity.testkit.faults;
 
+import com.nivaro.velocity.testkit.ReportJson;
 import com.nivaro.velocity.testkit.load.LoadInterval;
 import com.nivaro.velocity.testkit.load.LoadReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The result of the fault suite.
@@ -31,10 +30,6 @@ public record FaultReport(
         @Nullable LoadReport load) {
     static final String TABLE_HEADER =
             "   time  fault                   node  owned  recovery s  even s    gap ms       late     errors  details";
-
-    private static final JsonMapper MAPPER = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .build();
 
     /**
      * One fault.
@@ -73,7 +68,7 @@ public record FaultReport(
     }
 
     public String toJson() {
-        return MAPPER.writeValueAsString(this);
+        return ReportJson.toJson(this);
     }
 
     /** Returns the load report, the totals and the verdict. The rows of the faults were printed as progress. */

@@ -1,12 +1,11 @@
 package com.nivaro.velocity.testkit.load;
 
+import com.nivaro.velocity.testkit.ReportJson;
 import com.nivaro.velocity.testkit.history.Violation;
 import com.nivaro.velocity.testkit.history.ViolationKind;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The result of a run; {@code docs/load-generator.md} defines each member. Figures cover the measured interval, and
@@ -48,9 +47,6 @@ public record LoadReport(
         @Nullable SurgeReport surge,
         Verification verification,
         List<Second> timeSeries) {
-    private static final JsonMapper MAPPER = JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .build();
 
     /** A distribution. Failed requests are in {@code count} and in {@code lateCount}. */
     public record Latency(long count, long lateCount, double p50Ms, double p99Ms, double p999Ms, double maxMs) {}
@@ -81,7 +77,7 @@ public record LoadReport(
             int second, long count, long lateCount, long errorCount, double p50Ms, double p999Ms, double maxMs) {}
 
     public String toJson() {
-        return MAPPER.writeValueAsString(this);
+        return ReportJson.toJson(this);
     }
 
     public String toTable() {
