@@ -197,14 +197,6 @@ final class PartitionWindows implements AutoCloseable {
         return keyCount;
     }
 
-    long getAllocatedBytes() {
-        long allocatedBytes = 0;
-        for (KeyWindows keyWindows : currentWindows) {
-            allocatedBytes += keyWindows.getColumns().getStore().getAllocatedBytes();
-        }
-        return allocatedBytes;
-    }
-
     @Override
     public void close() {
         for (KeyWindows keyWindows : currentWindows) {

@@ -71,10 +71,6 @@ final class RecentRecords implements AutoCloseable {
         return activeBytes;
     }
 
-    long getAllocatedBytes() {
-        return active.getAllocatedBytes() + (frozen == null ? 0 : frozen.getAllocatedBytes());
-    }
-
     @Override
     public void close() {
         active.close();
