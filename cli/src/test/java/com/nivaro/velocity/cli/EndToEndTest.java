@@ -85,11 +85,11 @@ class EndToEndTest {
         try (LoadRun run =
                 LoadRun.start(workload, cluster.createLoadOptions(new PrintStream(OutputStream.nullOutputStream())))) {
             run.awaitMeasurementStart();
-            LocalNode survivor = cluster.getNode(1);
+            LocalNode runningNode = cluster.getNode(1);
             cluster.killNode(2);
             Thread.sleep(Duration.ofSeconds(1));
             runCommand("cluster start", directory).getOutput();
-            assertThat(cluster.getNode(1)).isEqualTo(survivor);
+            assertThat(cluster.getNode(1)).isEqualTo(runningNode);
             Thread.sleep(Duration.ofSeconds(1));
             cluster.killAllNodes();
             runCommand("cluster start", directory).getOutput();

@@ -261,10 +261,10 @@ class FaultScenariosTest {
                 .filter(node -> !node.equals(destinationOwner))
                 .findFirst()
                 .orElseThrow();
-        List<NodeAddress> victims = List.of(destinationOwner, destinationFollower, sourceOwner);
-        for (NodeAddress victim : victims) {
+        List<NodeAddress> killedNodes = List.of(destinationOwner, destinationFollower, sourceOwner);
+        for (NodeAddress killedNode : killedNodes) {
             sendAppends(appends, card, merchant);
-            cluster.nodes.killNode(victim.id());
+            cluster.nodes.killNode(killedNode.id());
         }
 
         // The merchant's partition has lost its majority, and authorizations continue.
@@ -277,7 +277,7 @@ class FaultScenariosTest {
                 client.readAsync(STREAM, "merchant", merchant, ReadOptions.DEFAULTS.withTimeout(REFUSAL_TIMEOUT)),
                 READ_REFUSALS);
 
-        victims.forEach(victim -> cluster.nodes.startNode(victim.id()));
+        killedNodes.forEach(killedNode -> cluster.nodes.startNode(killedNode.id()));
         readEveryReplica("merchant", merchant).forEach(read -> assertTotals(read, appends.size()));
         readEveryReplica("card", card).forEach(read -> assertTotals(read, appends.size()));
     }

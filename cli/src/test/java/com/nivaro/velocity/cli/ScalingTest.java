@@ -93,8 +93,8 @@ class ScalingTest {
                         .getJson()
                         .at("/planned_moves"))
                 .isNotEmpty();
-        int victimId = cluster.getNodes().get(4).id();
-        cluster.killNode(victimId);
+        int killedNodeId = cluster.getNodes().get(4).id();
+        cluster.killNode(killedNodeId);
         assertThat(runCommand("node safe-to-stop " + gateway.id(), directory).output())
                 .contains("not safe");
         runCommand("cluster start", directory).getOutput();
@@ -103,9 +103,9 @@ class ScalingTest {
                 runCommand("node remove --json" + leavingIds, directory).getJson(), 3);
         assertFirstEventIsReadable(gateway);
 
-        cluster.killNode(victimId);
+        cluster.killNode(killedNodeId);
         assertReplicaCounts(
-                runCommand("node replace --json " + victimId, directory).getJson(), 3);
+                runCommand("node replace --json " + killedNodeId, directory).getJson(), 3);
     }
 
     /** Load can shift a replica between the nodes of a zone. */

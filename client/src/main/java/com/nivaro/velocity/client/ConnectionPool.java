@@ -118,7 +118,7 @@ final class ConnectionPool {
                 && !Objects.requireNonNull(metadata).getLayout().isMoving(partition);
     }
 
-    /** Every shard announces each map, so the version comes first and spares decoding the copies. */
+    /** Every shard announces each map, so the version comes first and avoids decoding the copies. */
     void receiveLayout(ByteReader frame) {
         ClusterMetadata cluster = Objects.requireNonNull(metadata);
         if (frame.readVarLong() > cluster.getLayout().getVersion()) {

@@ -2,22 +2,22 @@ package com.nivaro.velocity.processor;
 
 import java.util.ArrayDeque;
 
-/** The spare chunks of all queues of an outbox, so that its memory follows the traffic and not the partition count. */
+/** The free chunks of all queues of an outbox, so that its memory follows the traffic and not the partition count. */
 final class DeltaChunkPool {
     /** Enough for what a partition trims at once at 150,000 deltas per second. */
-    private static final int MAX_SPARE_CHUNKS = 128;
+    private static final int MAX_FREE_CHUNKS = 128;
 
-    private final ArrayDeque<DeltaChunk> spareChunks = new ArrayDeque<>();
+    private final ArrayDeque<DeltaChunk> freeChunks = new ArrayDeque<>();
 
     /** Returns an empty chunk. */
     DeltaChunk acquireChunk() {
-        return spareChunks.isEmpty() ? new DeltaChunk() : spareChunks.pop();
+        return freeChunks.isEmpty() ? new DeltaChunk() : freeChunks.pop();
     }
 
     void releaseChunk(DeltaChunk chunk) {
-        if (spareChunks.size() < MAX_SPARE_CHUNKS) {
+        if (freeChunks.size() < MAX_FREE_CHUNKS) {
             chunk.clear();
-            spareChunks.push(chunk);
+            freeChunks.push(chunk);
         }
     }
 }

@@ -271,14 +271,14 @@ final class FaultInjector {
     }
 
     /** The case that verification exists for: only the unreachable {@code holder} still has the latest entries. */
-    private Runnable loseDiskBesideLaggingReplica(SimulatedNode holder, SimulatedNode victim, int laggingId) {
-        victim.getDisk().takeBackup();
+    private Runnable loseDiskBesideLaggingReplica(SimulatedNode holder, SimulatedNode failingNode, int laggingId) {
+        failingNode.getDisk().takeBackup();
         network.isolateNode(laggingId);
         scheduleUnlessStopped(random.nextLong(150 * MILLISECOND), () -> {
             network.healNode(laggingId);
             network.isolateNode(holder.getId());
-            loseDisk(victim);
-            victim.start();
+            loseDisk(failingNode);
+            failingNode.start();
             scheduleUnlessStopped(random.nextLong(900 * MILLISECOND), () -> network.healNode(holder.getId()));
         });
         return () -> {};

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Nodes 1 and 2 lose their disks while node 3 is behind, so partitions move backwards by different amounts. */
 class AcceptedDataLossTest {
     private static final int PARTITION_COUNT = ClusterSettings.DEFAULTS.partitionCount();
-    private static final int SURVIVOR_ID = 3;
+    private static final int LAGGING_NODE_ID = 3;
     private static final int LONG_COUNT_INDEX = 2;
 
     private final Scenario scenario = new Scenario();
@@ -37,7 +37,7 @@ class AcceptedDataLossTest {
     @Test
     void countsNewEventsAfterTheSourceLostDeliveredDeltas() {
         appendCharges(0, 1, 2);
-        scenario.network.cutLink(1, SURVIVOR_ID);
+        scenario.network.cutLink(1, LAGGING_NODE_ID);
         Position lostPosition = appendCharges(0, 1, 5);
         scenario.runForMillis(300);
         loseDisks();
@@ -52,7 +52,7 @@ class AcceptedDataLossTest {
     void servesAfterTheDestinationLostTrimmedDeltas() {
         appendCharges(0, 1, 2);
         scenario.runForMillis(50);
-        scenario.network.cutLink(2, SURVIVOR_ID);
+        scenario.network.cutLink(2, LAGGING_NODE_ID);
         appendCharges(0, 1, 5);
         scenario.runForMillis(300);
         loseDisks();
@@ -88,7 +88,7 @@ class AcceptedDataLossTest {
             int cutStep = random.nextInt(30);
             for (int step = 0; step < 30; step++) {
                 if (step == cutStep) {
-                    scenario.network.cutLink(1 + random.nextInt(2), SURVIVOR_ID);
+                    scenario.network.cutLink(1 + random.nextInt(2), LAGGING_NODE_ID);
                 } else if (random.nextInt(15) == 0) {
                     cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
                 }
@@ -99,8 +99,8 @@ class AcceptedDataLossTest {
             }
             loseDisks();
             if (random.nextBoolean()) {
-                cluster.getNode(SURVIVOR_ID).kill();
-                cluster.getNode(SURVIVOR_ID).start();
+                cluster.getNode(LAGGING_NODE_ID).kill();
+                cluster.getNode(LAGGING_NODE_ID).start();
             }
             acceptDataLoss(1 + random.nextInt(2));
             assertNewEventsCountOnce();
@@ -113,7 +113,7 @@ class AcceptedDataLossTest {
             node.cutPower();
             node.getDisk().wipe();
         }
-        scenario.network.healNode(SURVIVOR_ID);
+        scenario.network.healNode(LAGGING_NODE_ID);
         lostNodes.forEach(SimulatedNode::start);
         scenario.runForMillis(300);
     }
@@ -127,11 +127,11 @@ class AcceptedDataLossTest {
     private void assertNewEventsCountOnce() {
         scenario.simulation.waitUntil("every node serves", cluster::isServing);
         for (int destination = 0; destination < PARTITION_COUNT; destination++) {
-            long expectedCount = readCount(true, destination, Bounds.LINEARIZABLE, SURVIVOR_ID);
+            long expectedCount = readCount(true, destination, Bounds.LINEARIZABLE, LAGGING_NODE_ID);
             for (int source = 0; source < PARTITION_COUNT; source++) {
                 Bounds tokenBounds = new Bounds(60_000, List.of(appendCharges(source, destination, 1)));
                 expectedCount++;
-                assertThat(readCount(true, destination, tokenBounds, SURVIVOR_ID))
+                assertThat(readCount(true, destination, tokenBounds, LAGGING_NODE_ID))
                         .isEqualTo(expectedCount);
             }
             for (SimulatedNode node : cluster.getNodes()) {

@@ -110,10 +110,10 @@ class PromiseScenariosTest {
                     scenario.simulation.clients.executeWrite(scenario.createCharge(7), _ -> {});
                     scenario.runForMillis(1);
                 }
-                SimulatedNode victim = scenario.cluster.findOwner(round % 2);
-                victim.kill();
+                SimulatedNode killedNode = scenario.cluster.findOwner(round % 2);
+                killedNode.kill();
                 scenario.runForMillis(50);
-                victim.start();
+                killedNode.start();
                 scenario.simulation.waitUntil("all charges are acknowledged", scenario.simulation.clients::isIdle);
             }
             ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);

@@ -86,7 +86,7 @@ final class MetadataRequests {
         });
     }
 
-    /** Called off the shard's thread, which spares it the encoding. */
+    /** Called off the shard's thread, so that the encoding does not delay the shard. */
     private void sendResponse(ClientSession session, Consumer<ByteWriter> encoder) {
         ByteWriter response = new ByteWriter();
         encoder.accept(response);

@@ -160,8 +160,8 @@ public final class Disk {
     void crash() {
         crashCount++;
         isSyncing = false;
-        int survivorCount = random.nextBoolean() ? 0 : random.nextInt(unsyncedWrites.size() + 1);
-        persistWrites(lastSequence - unsyncedWrites.size() + survivorCount);
+        int persistedCount = random.nextBoolean() ? 0 : random.nextInt(unsyncedWrites.size() + 1);
+        persistWrites(lastSequence - unsyncedWrites.size() + persistedCount);
         unsyncedWrites.clear();
     }
 

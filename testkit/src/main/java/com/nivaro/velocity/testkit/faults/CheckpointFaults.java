@@ -33,7 +33,7 @@ final class CheckpointFaults {
     /** Wipes the target's disk, and kills it or another node while it receives a checkpoint. */
     static Injection killDuringTransfer(FaultTarget target) {
         NodeSupervisor supervisor = target.supervisor();
-        LocalNode victim = target.random().nextBoolean()
+        LocalNode killedNode = target.random().nextBoolean()
                 ? target.node()
                 : target.chooseElement(target.getCluster().getNodes());
         target.probe().writeCheckpoint();
@@ -46,22 +46,22 @@ final class CheckpointFaults {
         }
         target.getCluster().wipeData(target.getNodeId());
         supervisor.startAllNodes();
-        if (!killWhileFileExists(target, victim, INCOMING_FILE, TRANSFER_TIMEOUT)) {
+        if (!killWhileFileExists(target, killedNode, INCOMING_FILE, TRANSFER_TIMEOUT)) {
             return Injection.createMiss("no transfer was seen in progress");
         }
-        supervisor.startNode(victim.id());
+        supervisor.startNode(killedNode.id());
         return Injection.createHit("wiped%s; killed %s"
                 .formatted(
                         restartsPeers ? " during a kill of all nodes" : "",
-                        victim.id() == target.getNodeId() ? "the receiver" : "node " + victim.id()));
+                        killedNode.id() == target.getNodeId() ? "the receiver" : "node " + killedNode.id()));
     }
 
-    /** Kills {@code victim} at an instant when the target has a state file that matches {@code pattern}. */
+    /** Kills {@code killedNode} at an instant when the target has a state file that matches {@code pattern}. */
     private static boolean killWhileFileExists(
-            FaultTarget target, LocalNode victim, Pattern pattern, Duration timeout) {
+            FaultTarget target, LocalNode killedNode, Pattern pattern, Duration timeout) {
         BooleanSupplier hasFile = () ->
                 !DataFiles.findStateFiles(target.getDataDirectory(), pattern).isEmpty();
-        DetachedProcess process = target.getCluster().getNode(victim.id()).getProcess();
+        DetachedProcess process = target.getCluster().getNode(killedNode.id()).getProcess();
         long delayMillis = target.random().nextInt(MAX_KILL_DELAY_MILLIS);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();
         while (System.nanoTime() < deadlineNanos) {
@@ -71,7 +71,7 @@ final class CheckpointFaults {
                 delayMillis /= 2;
                 process.pauseProcess();
                 if (hasFile.getAsBoolean()) {
-                    target.supervisor().killNode(victim.id());
+                    target.supervisor().killNode(killedNode.id());
                     return true;
                 }
                 process.resumeProcess();

@@ -50,12 +50,12 @@ final class MembershipFaults {
             return Injection.createMiss("the moves were complete");
         }
         int leaderId = status.metadataGroup().ownerNodeId();
-        int victimId =
+        int failingNodeId =
                 target.chooseElement(List.of(target.getNodeId(), newNodeId, leaderId > 0 ? leaderId : newNodeId));
-        FaultTarget victim = new FaultTarget(
-                target.supervisor(), target.probe(), target.getCluster().getNode(victimId), target.random());
+        FaultTarget failingNode = new FaultTarget(
+                target.supervisor(), target.probe(), target.getCluster().getNode(failingNodeId), target.random());
         return Injection.createHit(
-                "node %d %s".formatted(victimId, fault.apply(victim).description()));
+                "node %d %s".formatted(failingNodeId, fault.apply(failingNode).description()));
     }
 
     private static boolean isComplete(MetadataState state, MetadataState planned) {
