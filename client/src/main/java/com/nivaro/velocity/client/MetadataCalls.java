@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Requests to the metadata group, which are routed like those to a partition. */
 final class MetadataCalls {
@@ -39,7 +40,31 @@ final class MetadataCalls {
                                 cause.getMessage()));
     }
 
+    /**
+     * Returns the newer of the first two copies from the group's replicas, because a node that is cut off from its
+     * peers answers with an outdated one. One copy suffices once the other replicas have failed.
+     */
     static CompletableFuture<MetadataState> readMetadata(Call call) {
+        CompletableFuture<MetadataState> firstCopy = new CompletableFuture<>();
+        CompletableFuture<MetadataState> newerCopy = new CompletableFuture<>();
+        CompletableFuture<?>[] answers = call.cluster().getLayout().getReplicas(METADATA_PARTITION).stream()
+                .map(node -> call.submitOperatorRequest(
+                                FrameType.READ_METADATA, node.id(), METADATA_PARTITION, Request.NONE, DECODER)
+                        .thenAccept(copy -> {
+                            if (!firstCopy.complete(copy)) {
+                                newerCopy.complete(
+                                        copy.version() > firstCopy.join().version() ? copy : firstCopy.join());
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.anyOf(newerCopy, CompletableFuture.allOf(answers))
+                .handle((ignored, failure) ->
+                        newerCopy.isDone() ? newerCopy : firstCopy.isDone() ? firstCopy : readAnyCopy(call))
+                .thenCompose(Function.identity());
+    }
+
+    /** Retries until the deadline, and follows a newer map. */
+    private static CompletableFuture<MetadataState> readAnyCopy(Call call) {
         return call.submitter()
                 .submit(new Request<>(
                         Request.Kind.READ,
