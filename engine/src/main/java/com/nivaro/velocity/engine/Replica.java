@@ -1,6 +1,5 @@
 package com.nivaro.velocity.engine;
 
-import com.nivaro.velocity.processor.DeltaBatchHeader;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.PreparedWrite;
 import com.nivaro.velocity.protocol.ByteReader;
@@ -34,6 +33,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private final RaftReplica raft;
     private final SourceProofResponder sourceProofResponder;
     private final DeltaAcknowledger deltaAcknowledger;
+    private final DeltaBatchRouter deltaBatchRouter;
     private final QueueAdmission writeAdmission;
     private final OutboxAge outboxAge;
 
@@ -68,6 +68,7 @@ final class Replica implements RaftHost, AutoCloseable {
                 nowNanos);
         sourceProofResponder = new SourceProofResponder(context, partition, raft);
         deltaAcknowledger = new DeltaAcknowledger(context, partition, nowNanos);
+        deltaBatchRouter = new DeltaBatchRouter(context, partition, raft, deltaAcknowledger);
         attachState(recovered.checkpoint().point().index(), nowNanos);
         nextSweepNanos = nowNanos;
     }
@@ -121,42 +122,10 @@ final class Replica implements RaftHost, AutoCloseable {
         }
     }
 
-    /** A follower relays a batch once, so that deltas get around a cut link between two owners. */
     void receiveDeltaBatch(int fromNodeId, boolean relayed, ByteReader batch, long nowNanos) {
-        DeltaBatchHeader header =
-                DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batch.getRemaining()));
-        if (header.source() >= context.getLayout().getPartitionCount()) {
-            throw new MalformedDataException("source partition=%d does not exist".formatted(header.source()));
-        }
-        int ownerNodeId = raft.getOwnerNodeId();
-        boolean accepted;
-        if (raft.isOwner()) {
-            accepted = owner != null
-                    && raft.canPropose()
-                    && findLogOverload() == null
-                    && header.schemaVersion() <= state.getSchema().getVersion()
-                    && owner.getDeltaReceiver().receiveBatch(header, batch, nowNanos);
-        } else {
-            accepted = !relayed && ownerNodeId != NodeAddress.NO_NODE && isWritable(ownerNodeId);
-            if (accepted) {
-                context.messenger()
-                        .sendMessage(
-                                PeerMessageType.RELAYED_DELTA_BATCH,
-                                context.config().nodeId(),
-                                ownerNodeId,
-                                partition,
-                                batch);
-            }
-        }
-        if (relayed) {
-            return;
-        }
-        if (accepted) {
-            deltaAcknowledger.awaitBatch(fromNodeId, header);
-        } else {
-            new DeltaAcknowledgement(partition, state.getDeliveredSequence(header.source()), true, ownerNodeId)
-                    .send(context.messenger(), fromNodeId, header.source());
-        }
+        DeltaReceiver receiver =
+                owner != null && raft.canPropose() && findLogOverload() == null ? owner.getDeltaReceiver() : null;
+        deltaBatchRouter.routeBatch(fromNodeId, relayed, batch, state, receiver, nowNanos);
     }
 
     void receiveDeltaAcknowledgement(int fromNodeId, ByteReader body, long nowNanos) {
