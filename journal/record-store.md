@@ -35,7 +35,8 @@ Insert is `put` + checkpoint + compaction. "RocksDB miss" is a `get` that bypass
 
 - Equal minimum and maximum merge widths make universal compaction tiered: a record is rewritten about once per tenfold
   growth, at about 0.8 us. Insert cost is therefore at the goal at 50 million records per partition, and should be near
-  2.3 us from 100 checkpoints on (extrapolated, not measured).
+  2.3 us from 100 checkpoints on (extrapolated, not measured). That was wrong from a few hundred checkpoints on until
+  `max_read_amp` was raised ([library review](library-review.md)).
 - Width 16 had just finished a merge at 48 checkpoints, which flatters its lookups. It averages 7.5 runs per tier against 4.5.
 - Partitioned, cached filters make a RocksDB miss slower, but few lookups get that far, and memory stays bounded at any size.
 - Block size, restart interval and filter bits were changed together; the CPU difference is within noise.

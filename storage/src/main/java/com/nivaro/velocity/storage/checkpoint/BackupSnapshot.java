@@ -51,6 +51,6 @@ public final class BackupSnapshot {
     }
 
     public void deleteFiles() throws IOException {
-        Directories.deleteRecursively(directory);
+        store.discardSnapshot(directory);
     }
 }

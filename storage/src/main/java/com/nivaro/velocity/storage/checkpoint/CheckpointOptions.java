@@ -12,6 +12,11 @@ public record CheckpointOptions(
         long blockCacheBytes, int compactionThreadCount, long writeBytesPerSecond, long transferBytesPerSecond) {
     public static final CheckpointOptions DEFAULTS = new CheckpointOptions(512L << 20, 2, 256L << 20, 128L << 20);
 
+    /** Returns the pace at which obsolete files shrink. */
+    long getDeletionBytesPerSecond() {
+        return 2 * writeBytesPerSecond;
+    }
+
     public CheckpointOptions withBlockCacheBytes(long byteCount) {
         return new CheckpointOptions(byteCount, compactionThreadCount, writeBytesPerSecond, transferBytesPerSecond);
     }

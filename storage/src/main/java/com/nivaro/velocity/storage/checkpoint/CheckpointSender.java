@@ -18,6 +18,7 @@ final class CheckpointSender {
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
 
     private final Pacer pacer;
+    private final Trash trash;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
 
     /** A directory of hard links to the files of the checkpoint at log index {@code index}. */
@@ -31,7 +32,8 @@ final class CheckpointSender {
 
     private record Pin(Snapshot snapshot, long startNanos) {}
 
-    CheckpointSender(Pacer pacer) {
+    CheckpointSender(Pacer pacer, Trash trash) {
+        this.trash = trash;
         this.pacer = pacer;
     }
 
@@ -55,7 +57,7 @@ final class CheckpointSender {
             deleteSnapshot(pin.getAndSet(new Pin(snapshot, System.nanoTime())));
             throw failure;
         }
-        Directories.deleteRecursively(snapshot.directory);
+        trash.discardPath(snapshot.directory);
         return isIntact;
     }
 
@@ -96,9 +98,9 @@ final class CheckpointSender {
         return new ByteWriter().writeList(files, TransferFile::writeTo).toByteArray();
     }
 
-    private static void deleteSnapshot(@Nullable Pin released) throws IOException {
+    private void deleteSnapshot(@Nullable Pin released) throws IOException {
         if (released != null) {
-            Directories.deleteRecursively(released.snapshot.directory);
+            trash.discardPath(released.snapshot.directory);
         }
     }
 }

@@ -27,6 +27,7 @@ public final class CheckpointStorage implements AutoCloseable {
     private final RocksResources rocksResources;
     private final Pacer writePacer;
     private final Pacer transferPacer;
+    private final Trash trash;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
     private long sampledCheckpointBytes;
     private double checkpointBytesPerSecond;
@@ -39,6 +40,7 @@ public final class CheckpointStorage implements AutoCloseable {
         rocksResources = new RocksResources(options, DirectFiles.supportsDirectIo(this.directory));
         writePacer = new Pacer(options.writeBytesPerSecond());
         transferPacer = new Pacer(options.transferBytesPerSecond());
+        trash = new Trash(this.directory.resolve("trash"), new Pacer(options.getDeletionBytesPerSecond()));
     }
 
     /**
@@ -52,7 +54,7 @@ public final class CheckpointStorage implements AutoCloseable {
             store = openStore(partition, paths, false);
         } catch (DamagedStoreException damage) {
             LOGGER.error("Partition {} restarts empty; its files move to {}", partition, paths.getQuarantine(), damage);
-            Directories.deleteRecursively(paths.getQuarantine());
+            trash.discardPath(paths.getQuarantine());
             Directories.renameDurably(paths.root(), paths.getQuarantine());
             store = openStore(partition, paths, true);
         }
@@ -80,17 +82,17 @@ public final class CheckpointStorage implements AutoCloseable {
         }
     }
 
-    /** Closes the partition's store if it is open, and deletes its files. A crash leaves all of them or none in use. */
+    /** Closes the partition's store if it is open, and discards its files. A crash leaves all of them or none in use. */
     public void deletePartition(int partition) throws IOException {
         PartitionStore store = stores.remove(partition);
         if (store != null) {
             store.close();
         }
         PartitionPaths paths = getPaths(partition);
-        Directories.deleteRecursively(paths.getQuarantine());
+        trash.discardPath(paths.getQuarantine());
         if (Files.exists(paths.root())) {
             Directories.renameDurably(paths.root(), paths.getQuarantine());
-            Directories.deleteRecursively(paths.getQuarantine());
+            trash.discardPath(paths.getQuarantine());
         }
     }
 
@@ -111,6 +113,7 @@ public final class CheckpointStorage implements AutoCloseable {
     @Override
     public void close() {
         stores.values().forEach(PartitionStore::close);
+        trash.close();
         rocksResources.close();
     }
 
@@ -125,6 +128,7 @@ public final class CheckpointStorage implements AutoCloseable {
             Manifest.createEmpty(partition).writeTo(temporaryDirectory, writePacer);
             Directories.renameDurably(temporaryDirectory, paths.root());
         }
-        return new PartitionStore(partition, paths, rocksResources.getOptions(), writePacer, transferPacer, wasDamaged);
+        return new PartitionStore(
+                partition, paths, rocksResources.getOptions(), writePacer, transferPacer, trash, wasDamaged);
     }
 }

@@ -6,6 +6,8 @@ import java.io.EOFException;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -51,8 +53,10 @@ final class ChunkFile {
 
     /** Passes each chunk to {@code consumer} after verifying it. */
     static void readChunks(Path path, Consumer<byte[]> consumer) throws IOException {
-        try (var input = new BufferedInputStream(Files.newInputStream(path))) {
-            long fileBytes = Files.size(path);
+        try (FileChannel channel = FileChannel.open(path)) {
+            var input = new BufferedInputStream(Channels.newInputStream(channel));
+            // By now, path may name a newer and shorter file.
+            long fileBytes = channel.size();
             var checksum = new CRC32C();
             while (true) {
                 byte[] lengthBytes = readBytes(input, Integer.BYTES);

@@ -35,6 +35,7 @@ public final class PartitionStore implements AutoCloseable {
     private final Options rocksOptions;
     private final Pacer writePacer;
     private final Pacer transferPacer;
+    private final Trash trash;
     private final boolean wasDamaged;
     private final CheckpointSender sender;
     private final CheckpointReceiver receiver;
@@ -62,12 +63,14 @@ public final class PartitionStore implements AutoCloseable {
             Options rocksOptions,
             Pacer writePacer,
             Pacer transferPacer,
+            Trash trash,
             boolean wasDamaged)
             throws IOException {
         this.paths = paths;
         this.rocksOptions = rocksOptions;
         this.writePacer = writePacer;
         this.transferPacer = transferPacer;
+        this.trash = trash;
         this.wasDamaged = wasDamaged;
         if (Files.exists(paths.getDamageMarker())) {
             throw new DamagedStoreException(paths.getDamageMarker() + " records damage that an earlier process found");
@@ -76,7 +79,7 @@ public final class PartitionStore implements AutoCloseable {
         // A killed process may have renamed the manifest without syncing the directory.
         Directories.syncDirectory(paths.root());
         paths.deleteObsoleteFiles(manifest);
-        sender = new CheckpointSender(transferPacer);
+        sender = new CheckpointSender(transferPacer, trash);
         receiver = new CheckpointReceiver(paths.getIncoming(), transferPacer);
         store = StoreDirectory.openDirectory(paths.getStore(manifest), manifest, rocksOptions, writePacer);
     }
@@ -203,7 +206,7 @@ public final class PartitionStore implements AutoCloseable {
             throw new IOException("the copy in %s is damaged".formatted(directory), damage);
         } finally {
             endPurge();
-            Directories.deleteRecursively(directory);
+            trash.discardPath(directory);
         }
     }
 
@@ -284,6 +287,11 @@ public final class PartitionStore implements AutoCloseable {
         });
     }
 
+    /** The directory of a snapshot holds the last links to the files that were replaced since it was created. */
+    void discardSnapshot(Path directory) throws IOException {
+        trash.discardPath(directory);
+    }
+
     /** Does not use {@link #callWithLock}, because damage in the received files is not damage of this store. */
     void installIncoming(long minimumIndex) throws IOException {
         updateLock.lock();
@@ -325,7 +333,7 @@ public final class PartitionStore implements AutoCloseable {
                 Manifest previous = manifest;
                 // Verifying the copy would hold up checkpoints for as long as it takes to read it.
                 replaceStore(openAndCommit(started.completeStore(previous, paths), false));
-                Directories.deleteRecursively(paths.getStore(previous));
+                trash.discardPath(paths.getStore(previous));
             }
         } finally {
             updateLock.unlock();
@@ -346,7 +354,7 @@ public final class PartitionStore implements AutoCloseable {
                 opened.close();
             }
             restoreManifest();
-            Directories.deleteRecursively(paths.getStore(next));
+            trash.discardPath(paths.getStore(next));
             throw failure;
         }
     }
@@ -354,8 +362,8 @@ public final class PartitionStore implements AutoCloseable {
     /** The transfer has succeeded by now, so a failure must not be reported as its failure. */
     private void deleteReplacedFiles(Manifest previous) {
         try {
-            Directories.deleteRecursively(paths.getStore(previous));
-            Directories.deleteRecursively(paths.getQuarantine());
+            trash.discardPath(paths.getStore(previous));
+            trash.discardPath(paths.getQuarantine());
             Files.deleteIfExists(paths.getDamageMarker());
         } catch (IOException failure) {
             LOGGER.warn("Cannot delete the replaced files of {}", paths.root(), failure);

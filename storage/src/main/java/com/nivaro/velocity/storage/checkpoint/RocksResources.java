@@ -1,11 +1,14 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import java.io.IOException;
+import java.util.Objects;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.Cache;
-import org.rocksdb.CompactionOptionsUniversal;
+import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompactionStyle;
 import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
 import org.rocksdb.Env;
 import org.rocksdb.Filter;
 import org.rocksdb.IndexType;
@@ -26,8 +29,13 @@ final class RocksResources implements AutoCloseable {
     /** The number of sorted runs that one compaction merges. */
     private static final int MERGE_WIDTH = 10;
 
+    /**
+     * Above this many sorted runs, RocksDB merges the newest whatever their sizes. With its default, {@link #MERGE_WIDTH},
+     * the bytes written grow quadratically from 1,000 checkpoints on ({@code journal/library-review.md}).
+     */
+    private static final int MAX_SORTED_RUN_COUNT = 60;
+
     private static final int RATE_LIMITER_REFILL_MICROS = 4_000;
-    private static final long DELETION_STEP_BYTES = 8 << 20;
     private static final long COMPACTION_READ_BYTES = 256 << 10;
     private static final int NEVER = 1 << 30;
 
@@ -35,12 +43,6 @@ final class RocksResources implements AutoCloseable {
     private final RateLimiter rateLimiter;
     private final SstFileManager fileManager;
     private final Filter filterPolicy = new org.rocksdb.BloomFilter(8);
-    private final CompactionOptionsUniversal compactionOptions = new CompactionOptionsUniversal()
-            .setMinMergeWidth(MERGE_WIDTH)
-            .setMaxMergeWidth(MERGE_WIDTH)
-            .setSizeRatio(5)
-            // Few records are ever replaced, so a full compaction would reclaim nothing.
-            .setMaxSizeAmplificationPercent(NEVER);
     private final Options options;
 
     /** Call {@link RocksLibrary#loadLibrary} first. */
@@ -48,7 +50,7 @@ final class RocksResources implements AutoCloseable {
         try {
             // Deleting a large file at once delays the WAL's fsync, so obsolete files shrink in paced steps.
             fileManager = new SstFileManager(
-                    Env.getDefault(), null, 2 * settings.writeBytesPerSecond(), NEVER, DELETION_STEP_BYTES);
+                    Env.getDefault(), null, settings.getDeletionBytesPerSecond(), NEVER, Trash.STEP_BYTES);
         } catch (RocksDBException cause) {
             throw new IOException("cannot create RocksDB's file manager", cause);
         }
@@ -61,11 +63,10 @@ final class RocksResources implements AutoCloseable {
         Env.getDefault()
                 .setBackgroundThreads(settings.compactionThreadCount(), Priority.LOW)
                 .lowerThreadPoolCPUPriority(Priority.LOW);
-        options = new Options()
+        options = createCompactionOptions()
                 .setTableFormatConfig(createTableConfig())
                 .setCompressionType(CompressionType.NO_COMPRESSION)
                 .setCompactionStyle(CompactionStyle.UNIVERSAL)
-                .setCompactionOptionsUniversal(compactionOptions)
                 .setNumLevels(1)
                 .setLevel0FileNumCompactionTrigger(MERGE_WIDTH)
                 .setLevel0SlowdownWritesTrigger(NEVER)
@@ -107,11 +108,25 @@ final class RocksResources implements AutoCloseable {
     @Override
     public void close() {
         options.close();
-        compactionOptions.close();
         filterPolicy.close();
         rateLimiter.close();
         fileManager.close();
         blockCache.close();
+    }
+
+    /** Uses an option string, because the Java API has no setter for {@code max_read_amp}. */
+    private static Options createCompactionOptions() {
+        var properties = new Properties();
+        // Few records are ever replaced, so a full compaction for size amplification would reclaim nothing.
+        properties.setProperty(
+                "compaction_options_universal",
+                "{min_merge_width=%s;max_merge_width=%s;size_ratio=5;max_size_amplification_percent=%s;max_read_amp=%s}"
+                        .formatted(MERGE_WIDTH, MERGE_WIDTH, NEVER, MAX_SORTED_RUN_COUNT));
+        try (var databaseOptions = new DBOptions();
+                var familyOptions = Objects.requireNonNull(
+                        ColumnFamilyOptions.getColumnFamilyOptionsFromProps(properties), properties::toString)) {
+            return new Options(databaseOptions, familyOptions);
+        }
     }
 
     private BlockBasedTableConfig createTableConfig() {

@@ -56,7 +56,7 @@ public final class StoreScrubber {
                     ? new DamagedStoreException(directory + " has an unreadable file", failure)
                     : failure;
         } finally {
-            Directories.deleteRecursively(directory);
+            store.discardSnapshot(directory);
         }
     }
 
