@@ -48,7 +48,8 @@ public record ConnectorOptions(
 
     Map<String, Object> createConsumerConfig() {
         Map<String, Object> config = createClientConfig();
-        config.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
+        // With "earliest", the consumer would skip deleted records silently; ConsumerLoop seeks and reports them.
+        config.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
         config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 2_000);
         config.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
         config.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);

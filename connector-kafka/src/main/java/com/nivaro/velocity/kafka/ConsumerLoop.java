@@ -16,7 +16,10 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
@@ -66,8 +69,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         } else {
             consumer.resume(consumer.paused());
         }
-        ConsumerRecords<byte[], byte[]> records =
-                consumer.poll(pipeline.getPendingCount() > 0 ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
+        ConsumerRecords<byte[], byte[]> records = pollConsumer();
         for (ConsumerRecord<byte[], byte[]> record : records) {
             pipeline.addInput(record, DeadLetterWriter.getByteCount(record), () -> mapping.createEvent(record));
         }
@@ -139,6 +141,23 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         Set<TopicPartition> remaining = new HashSet<>(status.assignment());
         remaining.removeAll(partitions);
         status = new ConnectorStatus(status.counts(), status.pendingCount(), status.retryCount(), remaining);
+    }
+
+    private ConsumerRecords<byte[], byte[]> pollConsumer() {
+        try {
+            return consumer.poll(pipeline.getPendingCount() > 0 ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
+        } catch (NoOffsetForPartitionException newGroup) {
+            consumer.seekToBeginning(newGroup.partitions());
+        } catch (OffsetOutOfRangeException missing) {
+            log.writeLine(
+                    "Kafka no longer has the offsets %s, so records may be lost; continuing with those that it has"
+                            .formatted(missing.offsetOutOfRangePartitions()));
+            consumer.seekToBeginning(missing.partitions());
+            if (missing instanceof LogTruncationException truncation) {
+                truncation.divergentOffsets().forEach(consumer::seek);
+            }
+        }
+        return ConsumerRecords.empty();
     }
 
     private void commitInBackground() {

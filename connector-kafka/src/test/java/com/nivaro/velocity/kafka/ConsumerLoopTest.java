@@ -19,6 +19,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -48,6 +49,7 @@ final class ConsumerLoopTest {
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
     private final List<CompletableFuture<AppendResult>> appends = new ArrayList<>();
+    private final List<String> logLines = new ArrayList<>();
     private final ConsumerLoop loop = new ConsumerLoop(
             consumer,
             new DeadLetterWriter(producer, "dead"),
@@ -57,7 +59,7 @@ final class ConsumerLoopTest {
                 return appends.getLast();
             },
             Duration.ZERO,
-            _ -> {});
+            logLines::add);
     private long nextOffset;
 
     @BeforeEach
@@ -111,6 +113,16 @@ final class ConsumerLoopTest {
         appends.forEach(append -> append.complete(APPLIED));
         loop.pollRecords();
         assertThat(consumer.paused()).isEmpty();
+    }
+
+    @Test
+    void reportsDeletedRecordsAndContinuesAtTheEarliestOffset() {
+        pollRecord(VALID);
+        consumer.updateBeginningOffsets(Map.of(PARTITION, 5L));
+        consumer.setPollException(new OffsetOutOfRangeException(Map.of(PARTITION, 1L)));
+        loop.pollRecords();
+        assertThat(logLines.getLast()).contains("{charges-0=1}", "records may be lost");
+        assertThat(consumer.position(PARTITION)).isEqualTo(5);
     }
 
     @Test
