@@ -125,12 +125,23 @@ final class ExpressionCompiler {
                 throw source.createError("the expression has type %s; expected %s"
                         .formatted(tree.getResultType().name(), expectedType.name()));
             }
+            requireStaticTypes(source, tree);
             return new Expression(cel.createProgram(tree), toJavaClass(resultType), tree);
         } catch (CelValidationException exception) {
             throw source.createError(
                     "invalid expression: " + exception.getErrors().getFirst().getMessage());
         } catch (CelEvaluationException exception) {
             throw source.createError("invalid expression: " + exception.getMessage());
+        }
+    }
+
+    /** {@link Expression} finds the strings and aggregates that are read by their types, which {@code dyn} would hide. */
+    private static void requireStaticTypes(YamlValue source, CelAbstractSyntaxTree tree) {
+        if (CelNavigableAst.fromAst(tree)
+                .getRoot()
+                .allNodes()
+                .anyMatch(node -> tree.getType(node.id()).equals(Optional.of(SimpleType.DYN)))) {
+            throw source.createError("invalid expression: an indexed list or map must have elements of one type");
         }
     }
 

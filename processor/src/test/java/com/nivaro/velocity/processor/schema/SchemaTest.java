@@ -114,6 +114,8 @@ class SchemaTest {
             <= event.amount      | > 0 && [1].all(x, x > 0) | 22 | undeclared reference
             <= event.amount      | > 0 && event.card.matches('a') | 22 | undeclared reference to 'matches'
             <= event.amount      | > timestamp(0).getHours('CET') | 22 | undeclared reference to 'timestamp'
+            <= event.amount      | <= [aggregates, 1][0].spend_5m | 22 | must have elements of one type
+            <= event.amount      | <= size([event, 1][0]['card']) | 22 | must have elements of one type
             update: {refunded    | update: {amount         | 23 | only a field under mutable_fields
             + params.amount      | > 0                     | 23 | has type bool; expected int
             """)
