@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.server.config.ChecksummedFile;
 import com.nivaro.velocity.server.security.CredentialEntry;
 import com.nivaro.velocity.testkit.cluster.LocalSecrets;
 import java.io.IOException;
@@ -98,13 +99,7 @@ final class CredentialCommand {
                 Files.copy(
                         target, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
             }
-            Files.write(
-                    temporaryFile,
-                    lines,
-                    StandardOpenOption.CREATE,
-                    StandardOpenOption.TRUNCATE_EXISTING,
-                    StandardOpenOption.SYNC);
-            Files.move(temporaryFile, target, StandardCopyOption.ATOMIC_MOVE);
+            ChecksummedFile.moveDurably(Files.write(temporaryFile, lines), target);
         }
     }
 }

@@ -31,7 +31,11 @@ public final class ChecksummedFile {
 
     /** Replaces {@code file} atomically and durably. */
     public static void replaceFile(Path file, byte[] bytes) throws IOException {
-        Path temporary = Files.write(file.resolveSibling(file.getFileName() + ".tmp"), bytes);
+        moveDurably(Files.write(file.resolveSibling(file.getFileName() + ".tmp"), bytes), file);
+    }
+
+    /** Replaces {@code file} with its sibling {@code temporary}, atomically and durably. */
+    public static void moveDurably(Path temporary, Path file) throws IOException {
         DirectFiles.syncPath(temporary);
         Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
         DirectFiles.syncPath(file.resolveSibling("."));

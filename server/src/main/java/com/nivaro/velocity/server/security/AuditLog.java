@@ -5,8 +5,10 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 
+import com.nivaro.velocity.storage.wal.DirectFiles;
 import io.netty.util.NetUtil;
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,6 +134,22 @@ final class AuditLog {
                 }
             }
         }
-        Files.writeString(currentFile, text, CREATE, APPEND, DSYNC);
+        boolean isCreated = !Files.exists(currentFile);
+        Files.writeString(currentFile, endsWithPartialLine(currentFile) ? "\n" + text : text, CREATE, APPEND, DSYNC);
+        if (isCreated) {
+            // DSYNC does not cover the file's name, nor the renames of a rotation.
+            DirectFiles.syncPath(currentFile.resolveSibling("."));
+        }
+    }
+
+    /** A full disk or a power loss can end a write early, and the next record must not share that line. */
+    private static boolean endsWithPartialLine(Path currentFile) throws IOException {
+        if (currentFile.toFile().length() == 0 || !Files.isReadable(currentFile)) {
+            return false;
+        }
+        try (var content = new RandomAccessFile(currentFile.toFile(), "r")) {
+            content.seek(content.length() - 1);
+            return content.read() != '\n';
+        }
     }
 }

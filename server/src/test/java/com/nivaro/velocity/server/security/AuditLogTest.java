@@ -43,6 +43,20 @@ class AuditLogTest {
     }
 
     @Test
+    void startsANewLineAfterAPartialWrite() throws IOException {
+        Path file = directory.resolve("audit.jsonl");
+        AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);
+        Files.writeString(file, "{\"time\":");
+        audit.recordAction(AuditRecord.forNode("admin_action", ""));
+        audit.flushRecords();
+
+        List<String> lines = Files.readAllLines(file);
+        assertThat(lines).hasSize(2);
+        assertThat(JsonMapper.shared().readTree(lines.getLast()).get("event").asString())
+                .isEqualTo("admin_action");
+    }
+
+    @Test
     void rotatesAndDeletesTheOldestFile() throws IOException {
         AuditLog audit = new AuditLog(directory.resolve("audit.jsonl"), 1, 1);
         for (int index = 0; index < 12; index++) {
