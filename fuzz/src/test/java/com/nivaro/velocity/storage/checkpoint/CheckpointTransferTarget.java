@@ -58,7 +58,7 @@ public final class CheckpointTransferTarget implements FuzzTarget {
         }
         assertThat(directory.toFile().list()).isSubsetOf("incoming", "outgoing");
         try {
-            new CheckpointSender(pacer)
+            new CheckpointSender(pacer, Directories::deleteRecursively)
                     .sendSnapshot(
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),

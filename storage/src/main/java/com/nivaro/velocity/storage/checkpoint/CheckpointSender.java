@@ -18,7 +18,7 @@ final class CheckpointSender {
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
 
     private final Pacer pacer;
-    private final Trash trash;
+    private final DirectoryDeleter deleter;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
 
     /** A directory of hard links to the files of the checkpoint at log index {@code index}. */
@@ -30,10 +30,14 @@ final class CheckpointSender {
         Snapshot createSnapshot(long minimumIndex) throws IOException;
     }
 
+    interface DirectoryDeleter {
+        void deleteDirectory(Path directory) throws IOException;
+    }
+
     private record Pin(Snapshot snapshot, long startNanos) {}
 
-    CheckpointSender(Pacer pacer, Trash trash) {
-        this.trash = trash;
+    CheckpointSender(Pacer pacer, DirectoryDeleter deleter) {
+        this.deleter = deleter;
         this.pacer = pacer;
     }
 
@@ -57,7 +61,7 @@ final class CheckpointSender {
             deleteSnapshot(pin.getAndSet(new Pin(snapshot, System.nanoTime())));
             throw failure;
         }
-        trash.discardPath(snapshot.directory);
+        deleter.deleteDirectory(snapshot.directory);
         return isIntact;
     }
 
@@ -100,7 +104,7 @@ final class CheckpointSender {
 
     private void deleteSnapshot(@Nullable Pin released) throws IOException {
         if (released != null) {
-            trash.discardPath(released.snapshot.directory);
+            deleter.deleteDirectory(released.snapshot.directory);
         }
     }
 }

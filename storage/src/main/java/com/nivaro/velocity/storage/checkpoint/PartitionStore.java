@@ -79,7 +79,7 @@ public final class PartitionStore implements AutoCloseable {
         // A killed process may have renamed the manifest without syncing the directory.
         Directories.syncDirectory(paths.root());
         paths.deleteObsoleteFiles(manifest);
-        sender = new CheckpointSender(transferPacer, trash);
+        sender = new CheckpointSender(transferPacer, trash::discardPath);
         receiver = new CheckpointReceiver(paths.getIncoming(), transferPacer);
         store = StoreDirectory.openDirectory(paths.getStore(manifest), manifest, rocksOptions, writePacer);
     }
