@@ -1,7 +1,7 @@
 # File import and the Kafka connector
 
-Both must apply each input once, report bad input without losing good input, and reach 250,000 events/s. All timings are from
-`benchmarks/ingest` (5 million events, three unpinned nodes) on a machine with a load average of 45 to 90 on 32 CPUs, so only CPU times are comparable.
+Both must apply each input once, report bad input without losing good input, and reach 250,000 events/s. Except under
+[An idle machine](#an-idle-machine), all timings are from `benchmarks/ingest` (5 million events, three unpinned nodes) on a machine with a load average of 45 to 90 on 32 CPUs, so only CPU times are comparable.
 
 ## One ordered window
 
@@ -25,7 +25,37 @@ JSON Lines reached 192,000 to 205,000 events/s and Kafka 123,000 to 143,000. The
 430,000 and 320,000 events/s, so parsing stays on one thread. One guess was that pausing partitions starves the connector of fetches. A further run
 (128,000 events/s) that sampled `velocity_kafka_pending_records` did not support it: after a slow first quarter, in which the JVMs warm up, the window was
 nearly full in every sample of the second half, so the connector waited for the oversubscribed cluster. Why Kafka is consistently slower than JSON Lines is
-not explained, and a run on an idle machine is missing.
+not explained.
+
+## An idle machine
+
+`benchmarks/ingest csv,jsonl,kafka --cpus-per-node 7` at commit `f10b9fe`, on an otherwise idle 32-vCPU AMD EPYC machine: 5 million events, one run each.
+All three exceed the goal.
+
+| Source | Events/s |
+|---|---:|
+| CSV | 536,816 |
+| JSON Lines | 420,994 |
+| Kafka | 341,911 |
+
+## Duplicates in a file that has none
+
+In those runs `import` reported 284 and 2,620 duplicates, although every id was distinct. Three paths send an append again: `Dispatcher.onOwnerChanged`
+and `Dispatcher.onDisconnected` in the client, and `AppendPipeline.retryFailedAppends` after the 10 s timeout. A build that counted each path imported
+2 million rows into a new, unpinned cluster, three times, at a load average of about 40:
+
+| Run | Duplicates | Partitions that lost their owner under load | Replaced connections, pipeline retries |
+|---|---:|---:|---|
+| 1 | 0 | 0 | 0, 0 |
+| 2 | 779 | 6 | 0, 0 |
+| 3 | 454 | 2 | 0, 0 |
+
+Every duplicate came 2 to 4 s after the start, and had been refused once with `outcome_unknown`: "the owner lost its majority after it logged the request".
+The next owner committed those entries, and answered the client's second attempt as a duplicate. The return to the preferred owners about 4 s later
+caused none. So the cause is an election without a crash. Why the owners exceeded the 200 ms election timeout was not profiled; 16,384 appends in flight
+on code that is not compiled yet is the likely reason. The runs on the idle machine were not traced.
+
+The count was left as it is, because an answer does not say which attempt stored the event.
 
 ## Ambiguous input
 
