@@ -1,6 +1,6 @@
 # Independent check
 
-The simulator and the fault suite share their assumptions with the product, and run on one machine. This check was written from the brief
+The simulator and the fault suite share their assumptions with the product, and run on one machine. This check was written from the requirements
 and the manual, without knowledge of the implementation, and ran on separate machines. It found no lost or doubled write and no wrong
 value. It found one misleading error and one loss of availability.
 

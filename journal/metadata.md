@@ -71,6 +71,7 @@ the configured nodes first. It founds a cluster only if none answers, `join` is 
 | 12 → 3 | 531 | 349 |
 | Load average | 33 to 63 | 26 to 44 |
 
+Run 2 had 1.6 million authorizations and about 200 MB of state; its three changes made 34, 39 and 54 moves in 11, 18 and 15 s.
 Neither run had an error or a violation. Twelve nodes had a median of 18 to 34 ms without any move, so the machine was the limit there.
 To separate the move from the cold JVM, a third run added one node (180 ms), drained it (60 ms), added it again warm (108 ms) and drained
 another (157 ms); seconds without a move reached 85 ms. That suggests a cold start but is within the noise. The new node owned its first

@@ -69,6 +69,9 @@ shared (load average 75 to 87), there is one run of each, and the generator itse
 
 The second row cannot be told from the noise. It needs a quiet machine.
 
+Without other traffic, the backfill of a count per card over 1.1 million events took 32 s. From `ApplySchema` until all 12 partitions used the
+version took 0.55 to 0.79 s in five runs, of which 0.25 s is a fixed delay.
+
 The memory estimate for a count per card over 1.1 million events was 65 MiB, and a node's native memory grew by 101 MiB. I did not find
 out how much of that is allocator slack. The docs say to allow for twice the estimate.
 
