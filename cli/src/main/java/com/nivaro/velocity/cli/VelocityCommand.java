@@ -2,6 +2,7 @@ package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.cli.admin.BackupCommand;
 import com.nivaro.velocity.cli.admin.CheckpointCommand;
+import com.nivaro.velocity.cli.admin.CredentialCommand;
 import com.nivaro.velocity.cli.admin.NodeCommand;
 import com.nivaro.velocity.cli.admin.RebalanceCommand;
 import com.nivaro.velocity.cli.admin.RestoreCommand;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.storage.backup.BackupCatalog;
+import com.nivaro.velocity.storage.backup.BackupFile;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;

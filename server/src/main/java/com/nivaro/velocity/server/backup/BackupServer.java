@@ -10,9 +10,9 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
-import com.nivaro.velocity.storage.checkpoint.BackupSnapshot;
-import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import com.nivaro.velocity.storage.backup.BackupSnapshot;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -83,7 +83,7 @@ public final class BackupServer implements AutoCloseable {
             @Override
             public void retainCheckpoint(BackupTicket ticket, long minimumIndex, LongConsumer callback) {
                 submitTask(callback, () -> {
-                    deleteSnapshots(addSnapshot(ticket, partition, store.createBackupSnapshot(minimumIndex)));
+                    deleteSnapshots(addSnapshot(ticket, partition, new BackupSnapshot(store, minimumIndex)));
                     return 0;
                 });
             }

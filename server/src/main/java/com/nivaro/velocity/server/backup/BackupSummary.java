@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.backup;
 
-import com.nivaro.velocity.storage.checkpoint.BackupCatalog;
+import com.nivaro.velocity.storage.backup.BackupCatalog;
 import java.time.Instant;
 import java.util.UUID;
 

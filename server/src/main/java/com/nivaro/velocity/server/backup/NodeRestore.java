@@ -14,12 +14,11 @@ import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.StoredPartition;
-import com.nivaro.velocity.storage.checkpoint.BackupCatalog;
-import com.nivaro.velocity.storage.checkpoint.BackupDirectory;
+import com.nivaro.velocity.storage.backup.BackupCatalog;
+import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
-import com.nivaro.velocity.storage.checkpoint.Directories;
-import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
@@ -96,7 +95,7 @@ public final class NodeRestore {
         if (!Files.exists(marker)) {
             requireEmptyDirectory(config.dataDirectory());
             Files.createFile(marker);
-            DirectFiles.syncPath(config.dataDirectory());
+            Directories.syncPath(config.dataDirectory());
         }
         try (DataDirectory directory = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
             Directories.deleteRecursively(directory.getStateDirectory());
@@ -105,7 +104,7 @@ public final class NodeRestore {
                 initializeLog(config, directory, restorePartitions(config, storage, progressListener));
             }
             Files.delete(marker);
-            DirectFiles.syncPath(config.dataDirectory());
+            Directories.syncPath(config.dataDirectory());
         }
     }
 

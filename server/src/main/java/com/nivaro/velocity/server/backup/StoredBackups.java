@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.backup;
 
-import com.nivaro.velocity.storage.checkpoint.BackupDirectory;
-import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import com.nivaro.velocity.storage.backup.BackupDirectory;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;

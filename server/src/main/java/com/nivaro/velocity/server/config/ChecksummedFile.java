@@ -4,11 +4,10 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.LittleEndian;
-import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import org.jspecify.annotations.Nullable;
 
 /** Small files that end with the CRC-32C of their content, and are replaced as a whole. */
@@ -36,8 +35,7 @@ public final class ChecksummedFile {
 
     /** Replaces {@code file} with its sibling {@code temporary}, atomically and durably. */
     public static void moveDurably(Path temporary, Path file) throws IOException {
-        DirectFiles.syncPath(temporary);
-        Files.move(temporary, file, StandardCopyOption.ATOMIC_MOVE);
-        DirectFiles.syncPath(file.resolveSibling("."));
+        Directories.syncPath(temporary);
+        Directories.renameDurably(temporary, file);
     }
 }

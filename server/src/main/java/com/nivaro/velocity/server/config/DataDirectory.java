@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.config;
 
-import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -95,7 +95,7 @@ public final class DataDirectory implements AutoCloseable {
         }
         for (Path file : invalidFiles) {
             ChecksummedFile.replaceFile(file, identity.encode());
-            DirectFiles.syncPath(path.resolve(".."));
+            Directories.syncPath(path.resolve(".."));
         }
     }
 

@@ -5,7 +5,7 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.DSYNC;
 
-import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.file.Directories;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -138,7 +138,7 @@ final class AuditLog {
         Files.writeString(currentFile, endsWithPartialLine(currentFile) ? "\n" + text : text, CREATE, APPEND, DSYNC);
         if (isCreated) {
             // DSYNC does not cover the file's name, nor the renames of a rotation.
-            DirectFiles.syncPath(currentFile.resolveSibling("."));
+            Directories.syncPath(currentFile.resolveSibling("."));
         }
     }
 

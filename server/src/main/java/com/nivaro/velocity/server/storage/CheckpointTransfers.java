@@ -7,7 +7,7 @@ import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.NodeSocket;
-import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

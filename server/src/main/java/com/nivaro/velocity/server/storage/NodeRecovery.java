@@ -8,7 +8,7 @@ import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
-import com.nivaro.velocity.storage.checkpoint.DamagedStoreException;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.wal.CheckpointPosition;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.WalOptions;

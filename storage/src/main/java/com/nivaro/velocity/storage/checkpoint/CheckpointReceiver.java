@@ -3,6 +3,9 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -53,8 +56,8 @@ final class CheckpointReceiver {
             for (TransferFile file : files) {
                 file.receiveContent(stream, directory.resolve(file.name()), pacer);
             }
-            Directories.syncDirectory(directory.resolve(RecordDatabase.DIRECTORY_NAME));
-            Directories.syncDirectory(directory);
+            Directories.syncPath(directory.resolve(RecordDatabase.DIRECTORY_NAME));
+            Directories.syncPath(directory);
             installer.installFiles();
             stream.reportResult(true);
             return true;

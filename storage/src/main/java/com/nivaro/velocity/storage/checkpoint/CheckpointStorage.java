@@ -1,6 +1,9 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +38,7 @@ public final class CheckpointStorage implements AutoCloseable {
     /** Creates {@code directory} if it is absent. */
     public CheckpointStorage(Path directory, CheckpointOptions options) throws IOException {
         this.directory = Files.createDirectories(directory.toAbsolutePath());
-        Directories.syncDirectory(this.directory.resolve(".."));
+        Directories.syncPath(this.directory.resolve(".."));
         RocksLibrary.loadLibrary();
         rocksResources = new RocksResources(options, DirectFiles.supportsDirectIo(this.directory));
         writePacer = new Pacer(options.writeBytesPerSecond());

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.file.ChunkFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.rocksdb.Options;
@@ -7,11 +8,11 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
 /** Checks the checksums inside one file of a checkpoint, without opening its store. */
-final class FileVerifier {
+public final class FileVerifier {
     private FileVerifier() {}
 
     /** Reads {@code path} in full. {@code name} is its name within the checkpoint, which gives its format. */
-    static void verifyFile(Path path, String name) throws IOException {
+    public static void verifyFile(Path path, String name) throws IOException {
         if (name.endsWith(".sst")) {
             RocksLibrary.loadLibrary();
             try (var options = new Options();

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

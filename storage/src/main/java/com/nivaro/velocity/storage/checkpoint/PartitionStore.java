@@ -5,6 +5,10 @@ import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.DiskFullException;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -77,7 +81,7 @@ public final class PartitionStore implements AutoCloseable {
         }
         manifest = Manifest.readFrom(paths.root(), partition);
         // A killed process may have renamed the manifest without syncing the directory.
-        Directories.syncDirectory(paths.root());
+        Directories.syncPath(paths.root());
         paths.deleteObsoleteFiles(manifest);
         sender = new CheckpointSender(transferPacer, trash::discardPath);
         receiver = new CheckpointReceiver(paths.getIncoming(), transferPacer);
@@ -217,13 +221,20 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    /** Retains the files of the last checkpoint, which must be at {@code minimumIndex} or later. */
-    public BackupSnapshot createBackupSnapshot(long minimumIndex) throws IOException {
+    /**
+     * Returns a directory of hard links to the files of the last checkpoint, which must be at {@code minimumIndex} or
+     * later. The caller passes it to {@link #discardSnapshot} after use.
+     */
+    public Path linkCheckpoint(long minimumIndex) throws IOException {
         CheckpointSender.Snapshot snapshot = createSnapshot(minimumIndex);
         if (snapshot == null) {
             throw new IOException("%s has no checkpoint at index=%d or later".formatted(paths.root(), minimumIndex));
         }
-        return new BackupSnapshot(this, snapshot.directory(), transferPacer);
+        return snapshot.directory();
+    }
+
+    public Pacer getTransferPacer() {
+        return transferPacer;
     }
 
     /**
@@ -250,14 +261,8 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    /** Returns the value of a numeric RocksDB property. */
-    long getDatabaseProperty(String name) throws IOException {
-        return callWithLock(
-                storeLock.readLock(), current -> current.getDatabase().getProperty(name));
-    }
-
     /** Reads every file in full, without pacing. */
-    void verifyChecksums() throws IOException {
+    public void verifyChecksums() throws IOException {
         callWithLock(updateLock, current -> {
             current.verifyChecksums(manifest);
             return true;
@@ -265,7 +270,7 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /** Returns the directory whose files {@link #installIncoming} installs. */
-    Path getIncomingDirectory() {
+    public Path getIncomingDirectory() {
         return paths.getIncoming();
     }
 
@@ -288,12 +293,12 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /** The directory of a snapshot holds the last links to the files that were replaced since it was created. */
-    void discardSnapshot(Path directory) throws IOException {
+    public void discardSnapshot(Path directory) throws IOException {
         trash.discardPath(directory);
     }
 
     /** Does not use {@link #callWithLock}, because damage in the received files is not damage of this store. */
-    void installIncoming(long minimumIndex) throws IOException {
+    public void installIncoming(long minimumIndex) throws IOException {
         updateLock.lock();
         try {
             getOpenStore();
@@ -427,7 +432,7 @@ public final class PartitionStore implements AutoCloseable {
     private void recordDamage(DamagedStoreException damage) {
         try {
             Files.write(paths.getDamageMarker(), new byte[0]);
-            Directories.syncDirectory(paths.root());
+            Directories.syncPath(paths.root());
         } catch (IOException failure) {
             damage.addSuppressed(failure);
         }

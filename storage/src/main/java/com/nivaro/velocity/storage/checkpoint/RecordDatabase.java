@@ -3,6 +3,9 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,8 +20,8 @@ import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 
 /** One RocksDB database that is filled only by ingesting sorted files. Thread-safe, except for {@link #close}. */
-final class RecordDatabase implements AutoCloseable {
-    static final String DIRECTORY_NAME = "records";
+public final class RecordDatabase implements AutoCloseable {
+    public static final String DIRECTORY_NAME = "records";
 
     /** Every file stores its checkpoint's sequence under this key, which reveals a lost ingestion. */
     static final byte[] SEQUENCE_KEY = {};
@@ -107,15 +110,6 @@ final class RecordDatabase implements AutoCloseable {
     void verifyChecksums() throws IOException {
         try {
             database.verifyChecksum();
-        } catch (RocksDBException cause) {
-            throw translateFailure(cause);
-        }
-    }
-
-    /** Returns the value of a numeric RocksDB property, such as {@code rocksdb.compaction-pending}. */
-    long getProperty(String name) throws IOException {
-        try {
-            return Long.parseLong(database.getProperty(name));
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
         }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.Properties;

@@ -4,6 +4,10 @@ import com.nivaro.velocity.processor.CheckpointCut;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
+import com.nivaro.velocity.storage.file.ChunkFile;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,7 +40,7 @@ final class StoreDirectory implements AutoCloseable {
     static StoreDirectory openDirectory(Path path, Manifest manifest, Options options, Pacer pacer) throws IOException {
         if (manifest.checkpoint() == null) {
             Files.createDirectories(path);
-            Directories.syncDirectory(path.resolveSibling("."));
+            Directories.syncPath(path.resolveSibling("."));
         } else if (!Files.isDirectory(path)) {
             throw new DamagedStoreException(path + " is missing");
         }
@@ -112,7 +116,7 @@ final class StoreDirectory implements AutoCloseable {
             segments.add(new WindowSegment(sequence, cut.windowExpiryTime()));
             ChunkFile.writeChunks(path.resolve(segments.getLast().getFileName()), cut.windowChunks(), pacer);
         }
-        Directories.syncDirectory(path);
+        Directories.syncPath(path);
         return new Manifest(
                 previous.partition(),
                 previous.storeNumber(),

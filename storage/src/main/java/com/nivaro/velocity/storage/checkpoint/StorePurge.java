@@ -1,6 +1,8 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.RecordExpiry;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,7 +107,7 @@ final class StorePurge implements AutoCloseable {
             String name = segment.getFileName();
             Files.createLink(target.resolve(name), paths.getStore(current).resolve(name));
         }
-        Directories.syncDirectory(target);
+        Directories.syncPath(target);
         Manifest next = new Manifest(
                 current.partition(),
                 current.storeNumber() + 1,

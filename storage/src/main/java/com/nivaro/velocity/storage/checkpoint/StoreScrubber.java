@@ -1,6 +1,9 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.file.ChunkFile;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;

@@ -4,7 +4,8 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.storage.wal.DirectFiles;
+import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -21,12 +22,12 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A file of a transferred checkpoint. {@code name} is relative to the checkpoint's directory. */
-record TransferFile(String name, long byteCount) {
+public record TransferFile(String name, long byteCount) {
     private static final Pattern VALID_NAME = Pattern.compile("manifest|entries|(window|hashes|filter)-[0-9-]{1,40}|"
             + RecordDatabase.DIRECTORY_NAME + "/\\w[\\w.-]{0,63}");
     private static final long MAX_BYTE_COUNT = 1L << 42;
 
-    static List<TransferFile> listFiles(Path directory) throws IOException {
+    public static List<TransferFile> listFiles(Path directory) throws IOException {
         List<TransferFile> files = new ArrayList<>();
         try (Stream<Path> paths = Files.walk(directory)) {
             for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
@@ -36,7 +37,7 @@ record TransferFile(String name, long byteCount) {
         return files;
     }
 
-    static TransferFile readFrom(ByteReader in) {
+    public static TransferFile readFrom(ByteReader in) {
         var file = new TransferFile(in.readString(), in.readVarLong());
         if (!VALID_NAME.matcher(file.name).matches()) {
             throw new MalformedDataException("a file name does not match " + VALID_NAME);
@@ -48,12 +49,12 @@ record TransferFile(String name, long byteCount) {
         return file;
     }
 
-    void writeTo(ByteWriter out) {
+    public void writeTo(ByteWriter out) {
         out.writeString(name).writeVarLong(byteCount);
     }
 
     /** Offers the hash of each block of {@code path} until the receiver lacks one, and then sends the rest. */
-    void sendContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
+    public void sendContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
         // The kernel's read-ahead for a cached file can be megabytes per request, which delays the WAL's fsync.
         try (FileChannel content = DirectFiles.openDirect(path, StandardOpenOption.READ)) {
             boolean isPresent = true;
@@ -73,7 +74,7 @@ record TransferFile(String name, long byteCount) {
     }
 
     /** Makes {@code path} a synced copy of the sender's file, and keeps the blocks that it has already. */
-    void receiveContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
+    public void receiveContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
         try (var content = new RandomAccessFile(path.toFile(), "rw")) {
             long offset = skipPresentBlocks(stream, content);
             content.setLength(offset);

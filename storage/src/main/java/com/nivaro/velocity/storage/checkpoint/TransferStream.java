@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Hashes;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -14,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One end of the checkpoint transfer protocol in {@code docs/storage.md}: checksummed messages over a byte stream. */
-final class TransferStream {
-    static final int VERSION = 1;
+public final class TransferStream {
+    public static final int VERSION = 1;
     static final int BLOCK_BYTES = Pacer.STEP_BYTES;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(TransferStream.class);
@@ -24,7 +25,7 @@ final class TransferStream {
     private final DataInputStream input;
     private final DataOutputStream output;
 
-    TransferStream(InputStream input, OutputStream output) {
+    public TransferStream(InputStream input, OutputStream output) {
         this.input = new DataInputStream(new BufferedInputStream(input));
         this.output = new DataOutputStream(new BufferedOutputStream(output));
     }
@@ -33,7 +34,7 @@ final class TransferStream {
         return Hashes.computeCrc32c(bytes, bytes.length);
     }
 
-    void sendMessage(byte[] message) throws IOException {
+    public void sendMessage(byte[] message) throws IOException {
         output.writeInt(message.length);
         output.writeInt(computeChecksum(message));
         output.write(message);
@@ -45,7 +46,7 @@ final class TransferStream {
     }
 
     /** The sender may have timed out during the verification, which does not change the result. */
-    void reportResult(boolean isIntact) {
+    public void reportResult(boolean isIntact) {
         try {
             sendBoolean(isIntact);
         } catch (IOException failure) {
@@ -53,7 +54,7 @@ final class TransferStream {
         }
     }
 
-    byte[] receiveMessage() throws IOException {
+    public byte[] receiveMessage() throws IOException {
         int length = input.readInt();
         if (length < 1 || length > MAX_MESSAGE_BYTES) {
             throw new IOException("transfer message length=%d is outside 1 to %d".formatted(length, MAX_MESSAGE_BYTES));
@@ -67,7 +68,7 @@ final class TransferStream {
         return message;
     }
 
-    boolean receiveBoolean() throws IOException {
+    public boolean receiveBoolean() throws IOException {
         return new ByteReader(receiveMessage()).readBoolean();
     }
 }

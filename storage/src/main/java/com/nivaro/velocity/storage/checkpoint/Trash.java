@@ -1,5 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
+import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

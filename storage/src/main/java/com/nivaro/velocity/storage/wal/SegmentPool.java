@@ -1,5 +1,7 @@
 package com.nivaro.velocity.storage.wal;
 
+import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -43,7 +45,7 @@ final class SegmentPool {
     /** Adopts the free files of the directory, and returns its segments, oldest first. */
     List<Segment> loadDirectory() throws IOException {
         Files.createDirectories(options.directory());
-        DirectFiles.syncPath(options.directory().resolve(".."));
+        Directories.syncPath(options.directory().resolve(".."));
         List<Segment> segments = new ArrayList<>();
         try (Stream<Path> paths = Files.list(options.directory())) {
             for (Path path : paths.sorted().toList()) {
@@ -67,7 +69,7 @@ final class SegmentPool {
         FreeFile file = freeFiles.isEmpty() ? createZeroedFile() : freeFiles.removeFirst();
         Segment segment = Segment.create(options.directory(), nextNumber++, random.nextLong(), file.sizeBytes());
         Files.move(file.path(), segment.path(), StandardCopyOption.ATOMIC_MOVE);
-        DirectFiles.syncPath(options.directory());
+        Directories.syncPath(options.directory());
         nextSizeBytes = Math.min(nextSizeBytes * SEGMENT_GROWTH_FACTOR, options.segmentBytes());
         return segment;
     }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.wal;
 import com.nivaro.velocity.raft.LogEntry;
 import com.nivaro.velocity.raft.RecoveredLog;
 import com.nivaro.velocity.raft.RecoveredLog.Condition;
+import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;

@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.storage.file.Pacer;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;

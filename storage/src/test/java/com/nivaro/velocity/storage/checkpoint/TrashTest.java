@@ -2,6 +2,8 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

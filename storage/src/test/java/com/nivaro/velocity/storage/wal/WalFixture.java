@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.raft.LogEntry;
 import com.nivaro.velocity.raft.LogStorage;
 import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.io.UncheckedIOException;

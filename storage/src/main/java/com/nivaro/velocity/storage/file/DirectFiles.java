@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.wal;
+package com.nivaro.velocity.storage.file;
 
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -41,26 +41,19 @@ public final class DirectFiles {
         }
     }
 
-    static ByteBuffer allocateAligned(int capacity) {
+    public static ByteBuffer allocateAligned(int capacity) {
         return ByteBuffer.allocateDirect(roundUpToBlock(capacity) + BLOCK_BYTES)
                 .alignedSlice(BLOCK_BYTES)
                 .order(ByteOrder.LITTLE_ENDIAN);
     }
 
-    static int roundUpToBlock(int length) {
+    public static int roundUpToBlock(int length) {
         return (length + BLOCK_BYTES - 1) & -BLOCK_BYTES;
     }
 
-    static void writeFully(FileChannel channel, ByteBuffer source, long fileOffset) throws IOException {
+    public static void writeFully(FileChannel channel, ByteBuffer source, long fileOffset) throws IOException {
         while (source.hasRemaining()) {
             fileOffset += channel.write(source, fileOffset);
-        }
-    }
-
-    /** Makes a file's content, or a directory's entries, durable. */
-    public static void syncPath(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
-            channel.force(true);
         }
     }
 

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.file;
 
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
@@ -7,11 +7,11 @@ import org.jspecify.annotations.Nullable;
 public final class DamagedStoreException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DamagedStoreException(String message) {
+    public DamagedStoreException(String message) {
         super(message);
     }
 
-    DamagedStoreException(String message, @Nullable Throwable cause) {
+    public DamagedStoreException(String message, @Nullable Throwable cause) {
         super(message, cause);
     }
 }

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.file;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -14,16 +14,17 @@ import java.util.stream.Stream;
 public final class Directories {
     private Directories() {}
 
-    static void syncDirectory(Path directory) throws IOException {
-        try (FileChannel channel = FileChannel.open(directory)) {
+    /** Makes a file's content, or a directory's entries, durable. */
+    public static void syncPath(Path path) throws IOException {
+        try (FileChannel channel = FileChannel.open(path)) {
             channel.force(true);
         }
     }
 
     /** Renames {@code source} to its sibling {@code target} atomically and durably. */
-    static void renameDurably(Path source, Path target) throws IOException {
+    public static void renameDurably(Path source, Path target) throws IOException {
         Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-        syncDirectory(target.resolveSibling("."));
+        syncPath(target.resolveSibling("."));
     }
 
     public static List<Path> listChildren(Path directory) throws IOException {
@@ -39,7 +40,7 @@ public final class Directories {
         Files.deleteIfExists(path);
     }
 
-    static void deleteChildrenExcept(Path directory, Set<String> retainedNames) throws IOException {
+    public static void deleteChildrenExcept(Path directory, Set<String> retainedNames) throws IOException {
         for (Path child : listChildren(directory)) {
             if (!retainedNames.contains(child.getFileName().toString())) {
                 deleteRecursively(child);

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.cli;
+package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.server.config.ChecksummedFile;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Parameters;
 
 /** Edits a credentials file. It contacts no node: nodes notice the change themselves. */
 @Command(name = "credential", description = "Create, list and revoke the credentials in a credentials file.")
-final class CredentialCommand {
+public final class CredentialCommand {
     /** Names the credentials file. */
     static final class FileOptions {
         @Option(names = "--file", paramLabel = "F", description = "The credentials_file of a node.")

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.file;
 
 import java.io.IOException;
 
@@ -6,7 +6,7 @@ import java.io.IOException;
 public final class DiskFullException extends IOException {
     private static final long serialVersionUID = 1;
 
-    DiskFullException(IOException cause) {
+    public DiskFullException(IOException cause) {
         super(cause.getMessage(), cause);
     }
 

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.backup;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;

@@ -1,8 +1,14 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.backup;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.storage.checkpoint.FileVerifier;
+import com.nivaro.velocity.storage.checkpoint.TransferFile;
+import com.nivaro.velocity.storage.checkpoint.TransferStream;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -110,7 +116,7 @@ public final class BackupReceiver {
             stream.reportResult(false);
             throw new IOException("the node's checkpoint is damaged: " + cause.getMessage(), cause);
         }
-        Directories.syncDirectory(directory);
+        Directories.syncPath(directory);
         stream.reportResult(true);
         return files;
     }

@@ -1,8 +1,14 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.backup;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.RecordDatabase;
+import com.nivaro.velocity.storage.file.ChunkFile;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -38,7 +44,7 @@ public record BackupDirectory(Path root) {
     /** Creates the directory if it is absent, and excludes other writers until the result is closed. */
     public Closeable lockDirectory() throws IOException {
         Files.createDirectories(root.resolve(FILES_NAME));
-        Directories.syncDirectory(root.resolve(".."));
+        Directories.syncPath(root.resolve(".."));
         FileChannel channel =
                 FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
@@ -76,7 +82,7 @@ public record BackupDirectory(Path root) {
 
     /** Makes a backup visible, atomically and durably. */
     public void commitBackup(BackupCatalog catalog) throws IOException {
-        Directories.syncDirectory(root.resolve(FILES_NAME));
+        Directories.syncPath(root.resolve(FILES_NAME));
         replaceFile(catalog.getId() + CATALOG_SUFFIX, catalog.encode());
     }
 
@@ -131,7 +137,7 @@ public record BackupDirectory(Path root) {
         for (String id : ids) {
             Files.delete(root.resolve(id + CATALOG_SUFFIX));
         }
-        Directories.syncDirectory(root);
+        Directories.syncPath(root);
         long freedBytes = 0;
         for (Path directory : Directories.listChildren(root.resolve(FILES_NAME))) {
             for (Path path : Directories.listChildren(directory)) {
@@ -162,8 +168,8 @@ public record BackupDirectory(Path root) {
                 output.getChannel().force(true);
             }
         }
-        Directories.syncDirectory(records);
-        Directories.syncDirectory(target);
+        Directories.syncPath(records);
+        Directories.syncPath(target);
         store.installIncoming(0);
     }
 

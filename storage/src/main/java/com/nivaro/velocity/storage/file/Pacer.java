@@ -1,23 +1,23 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.file;
 
 import java.io.InterruptedIOException;
 import java.time.Duration;
 
 /** Limits the combined byte rate of its callers. Idle time earns at most one step of credit. Thread-safe. */
-final class Pacer {
+public final class Pacer {
     /** Background writers sync and pace after this many bytes, which keeps the WAL's fsync fast. */
-    static final int STEP_BYTES = 1 << 20;
+    public static final int STEP_BYTES = 1 << 20;
 
     private final double nanosPerByte;
     private long nextNanos = System.nanoTime();
     private long acquiredBytes;
 
-    Pacer(long bytesPerSecond) {
+    public Pacer(long bytesPerSecond) {
         nanosPerByte = 1e9 / bytesPerSecond;
     }
 
     /** Waits until the bytes of earlier calls have used up their time, and charges {@code byteCount} to later ones. */
-    void acquireBytes(long byteCount) throws InterruptedIOException {
+    public void acquireBytes(long byteCount) throws InterruptedIOException {
         try {
             Thread.sleep(Duration.ofNanos(reserveBytes(byteCount)));
         } catch (InterruptedException interruption) {
@@ -26,7 +26,7 @@ final class Pacer {
         }
     }
 
-    synchronized long getAcquiredBytes() {
+    public synchronized long getAcquiredBytes() {
         return acquiredBytes;
     }
 

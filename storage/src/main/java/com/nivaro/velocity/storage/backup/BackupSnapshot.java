@@ -1,7 +1,12 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.backup;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.TransferFile;
+import com.nivaro.velocity.storage.checkpoint.TransferStream;
+import com.nivaro.velocity.storage.file.ChunkFile;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -14,10 +19,11 @@ public final class BackupSnapshot {
     private final Path directory;
     private final Pacer pacer;
 
-    BackupSnapshot(PartitionStore store, Path directory, Pacer pacer) {
+    /** Retains the last checkpoint of {@code store}, which must be at {@code minimumIndex} or later. */
+    public BackupSnapshot(PartitionStore store, long minimumIndex) throws IOException {
         this.store = store;
-        this.directory = directory;
-        this.pacer = pacer;
+        directory = store.linkCheckpoint(minimumIndex);
+        pacer = store.getTransferPacer();
     }
 
     /** Adds the log entries that follow the checkpoint, and returns the size of all files. */

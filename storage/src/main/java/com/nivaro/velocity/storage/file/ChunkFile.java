@@ -1,4 +1,4 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.file;
 
 import com.nivaro.velocity.protocol.LittleEndian;
 import java.io.BufferedInputStream;
@@ -18,13 +18,13 @@ import java.util.zip.CRC32C;
  * An immutable file of byte arrays: the container of manifests, window segments and key filters. Each chunk is an i32
  * length, the bytes, and the CRC-32C of all lengths and bytes so far. A length of -1 without bytes ends the file.
  */
-final class ChunkFile {
+public final class ChunkFile {
     private static final int END_LENGTH = -1;
 
     private ChunkFile() {}
 
     /** Creates or replaces the file and syncs it, but not its directory. */
-    static void writeChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
+    public static void writeChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
         // Truncating in place would also change a hard link that a transfer is reading.
         Files.deleteIfExists(path);
         try (var output = new FileOutputStream(path.toFile())) {
@@ -52,7 +52,7 @@ final class ChunkFile {
     }
 
     /** Passes each chunk to {@code consumer} after verifying it. */
-    static void readChunks(Path path, Consumer<byte[]> consumer) throws IOException {
+    public static void readChunks(Path path, Consumer<byte[]> consumer) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             var input = new BufferedInputStream(Channels.newInputStream(channel));
             // By now, path may name a newer and shorter file.

@@ -1,8 +1,11 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.backup;
 
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.storage.checkpoint.TransferFile;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -66,7 +69,7 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
         out.writeLong(fingerprint).writeInt(checksum);
     }
 
-    String getStoredName() {
+    public String getStoredName() {
         return formatStem(name, fingerprint) + HexFormat.of().toHexDigits(checksum);
     }
 

@@ -1,0 +1,5 @@
+/** The backup directory, and the transfer of a checkpoint into it. See {@code docs/backup.md}. */
+@NullMarked
+package com.nivaro.velocity.storage.backup;
+
+import org.jspecify.annotations.NullMarked;
