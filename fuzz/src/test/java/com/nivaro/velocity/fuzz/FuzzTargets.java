@@ -10,7 +10,7 @@ import com.nivaro.velocity.server.metadata.MetadataTarget;
 import com.nivaro.velocity.server.network.HelloTarget;
 import com.nivaro.velocity.simulator.cluster.ClientRequestTarget;
 import com.nivaro.velocity.simulator.cluster.PeerFrameTarget;
-import com.nivaro.velocity.storage.checkpoint.BackupCatalogTarget;
+import com.nivaro.velocity.storage.backup.BackupCatalogTarget;
 import com.nivaro.velocity.storage.checkpoint.CheckpointTransferTarget;
 import com.nivaro.velocity.storage.checkpoint.ManifestTarget;
 import com.nivaro.velocity.storage.wal.WalRecoveryTarget;

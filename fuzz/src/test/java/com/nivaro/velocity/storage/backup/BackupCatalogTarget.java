@@ -1,12 +1,10 @@
-package com.nivaro.velocity.storage.checkpoint;
+package com.nivaro.velocity.storage.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.storage.backup.BackupCatalog;
-import com.nivaro.velocity.storage.backup.BackupFile;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;
