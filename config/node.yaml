@@ -19,8 +19,8 @@ nodes:
 #join: true
 
 # Fixed for the life of the cluster. Choose it for the largest cluster that you expect: a multiple of
-# 3 x shard_count x nodes per zone. 72 suits one, two or three nodes per zone with 4 shards each.
-partition_count: 72
+# 3 x shard_count x nodes per zone. 36 suits one or three nodes per zone with 4 shards each.
+partition_count: 36
 
 # The streams, aggregates and decisions that the cluster starts with (docs/schema.md).
 schema: schema.yaml
