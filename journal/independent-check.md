@@ -2,7 +2,7 @@
 
 The simulator and the fault suite share their assumptions with the product, and run on one machine. This check was written from the requirements
 and the manual, without knowledge of the implementation, and ran on separate machines. It found no lost or doubled write and no wrong
-value. It found one misleading error and one loss of availability.
+value. It found one misleading error and one loss of availability. A [second check](#second-check) covers the later features.
 
 ## Promises
 
@@ -53,7 +53,7 @@ effect. So did `demo`, `cluster start` after a kill and after an emptied directo
 | # | Finding | State |
 |---|---|---|
 | 1 | A decision that is refused with `outcome_unknown=false` can still bind its idempotency key. Another payload is then a 422 although the lookup is a 404: 354 keys, provoked by short timeouts and deliberate reuse. The manual said that a refusal has no effect. Nothing is executed. | A binding now [fixes only the primary key](decisions.md#a-refused-decision-used-up-its-key), so a corrected request runs. Reuse for another card is still a 422, as `docs/guarantees.md` says. This check was not repeated. |
-| 2 | `/metrics`, `/openapi.json`, `/`, and an append's `exclude_current` and `decision` are in the planned interface, but are answered with 404 or 400. | Not built; the manual does not offer them. |
+| 2 | `/metrics`, `/openapi.json`, `/`, and an append's `exclude_current` and `decision` are in the planned interface, but are answered with 404 or 400. | Built since. |
 | 3 | While one link is cut and the third zone reaches both ends, most merchant reads are refused on all nodes, also with a token and a staleness bound, as are about a third of the HTTP appends through the two ends. The generator saw about 1,000 errors/s for the whole cut of 8 s. | Merchant reads are fixed in `4308bb1`, where a follower [relays deltas](secondary-keys.md); the simulator and the fault suite confirm it, but this check was not repeated. Requests are still not relayed, as `docs/guarantees.md` says. |
 
 ## Not shown
@@ -64,3 +64,73 @@ effect. So did `demo`, `cluster start` after a kill and after an emptied directo
 - The machines lose power half a second or more apart in the two-node rounds.
 - Latency: the nodes' CPUs were nearly saturated, so these runs say nothing about the 20 ms limit.
 - TLS, a full disk, flipped bits, more than three nodes, and state beyond 3 GB per node.
+
+## Second check
+
+This one followed the addition of moves, hard limits, corrections, the other aggregate functions, retention, backups, credentials, schema
+changes, `import` and the Kafka connector. Its model was written from the manual. It found no wrong value, no lost or doubled effect, no
+leak and no crash. It found two stalls, both fixed.
+
+### Promises
+
+Those above, and:
+
+| Promise | Check of the recorded history |
+|---|---|
+| Every function and window, with corrections | 17 aggregates over a primary, two secondary and a composite key equal a model at the answer's offsets and `as_of` |
+| Hard limits and key state | Each card is replayed in log order: every approval, decline and state must follow. Nine appends at a time race for a limit |
+| Retention of 20 s | No event counts twice, or is accepted or found after it has expired; none is refused or missing before |
+| Schema changes | Eight added aggregates equal the model unless the answer lists them as `incomplete` |
+| Restore | Everything acknowledged before `cut_time` is present, and aggregates, state, lookups and the feed agree with the restored events |
+| Sensitive fields, roles | No clear card in data directories, logs or backups. 25 requests with each of 7 credentials, and a revocation |
+
+The checker was tried on 14 altered histories. It missed one, an old answer presented as fresh, because that card had no later write. With
+such a write it caught it. Its first version reported 60 violations that were its own: it expected a delta for a correction that changes
+none of a key's aggregates.
+
+### Runs
+
+The HTTP client ran beside `velocity load`. The zone lab had 3,000 to 20,000 authorizations/s, on a machine with a load average of 40 to 80; in
+two runs the generator ended before the last faults. The separate machines had 8 cores each and 12 partitions, at 250,000/s except for one run
+at 40,000/s. Neither checker reported a violation in any run.
+
+| Commit | Where | Faults | HTTP requests | Offered authorizations |
+|---|---|---|---:|---:|
+| `1ace962` | Lab | Kills of one and all nodes, pauses, zone and link cuts, lag, empty and old disks, a wrong clock, moves | 144,135 | 4,804,441 |
+| `03109df` | Lab | A restored cluster with TLS and credentials: moves with cuts and pauses, a cancelled drain, a backup in mid-move, a dead node replaced | 87,677 | 1,650,911 |
+| `5407bd7` | Lab | Backfills with a cut and kills; a hung node drained (finding 4); a disk with an old map | 154,420 | 1,301,764 |
+| `0a586cf` | Lab | A hung node during a drain, a backup and a backfill, and as a move's target; all nodes killed in mid-move | 64,022 | 1,202,424 |
+| `0a586cf` | Lab | Aggregates dropped and added again while a node is down, cut off or lagging (finding 5) | 126,937 | 842,172 |
+| `c5ea85a` | Lab | Operator commands while each zone in turn is cut off; pauses in mid-move | 37,379 | 450,959 |
+| `dd0d5c1` | Machines | Power loss on one and all nodes; zone, link and one-way cuts; a pause; a clock a day ahead | 105,768 | 42,547,099 |
+| `9d6ae41` | Machines | Pauses, a cut and a power loss in mid-move; a destroyed node replaced; a backfill meanwhile | 118,642 | 47,548,425 |
+| `9d6ae41` | Machines | In mid-move, power loss on a zone and on all nodes, and the target's disk emptied | 76,711 | 5,207,092 |
+| `77c85ce` | Machines | An old disk after a power loss; a backfill during a zone cut; a clock a day behind; a hung node replaced | 114,755 | 48,813,014 |
+| `77c85ce` | Machines | A backup; pauses, a zone cut and power loss on all nodes in mid-move; a destroyed node drained | 88,122 | 46,295,426 |
+| `77c85ce`, JVM options of `5bdcecd` | Machines | Power loss on all replicas, a pause, a zone cut; at the end all disks reached their reserve | 36,942 | 21,270,099 |
+
+Four backups from these runs were restored and checked, one of them taken at 250,000/s. On `0a586cf`, an import of 400,000 rows was exact after
+kills of the importer, of one node and of all nodes. So were 85,914 committed Kafka records among aborted ones, with killed and paused connectors and killed nodes.
+
+### Findings
+
+| # | Finding | State |
+|---|---|---|
+| 4 | Draining a hung node made no progress for over 2 minutes. Its link stayed writable, so each learner chose it as its source, up to ten times for 30 s. | Fixed in `0a586cf`: a silent node is no source. The same scenario's ten moves then took under 20 s. |
+| 5 | `schema apply` failed while a zone was cut off but reachable by clients: the client read the metadata only from that zone's node. | Fixed in `c5ea85a`: it takes the newer of two copies. Repeated for each zone. |
+| 6 | A copy whose source hangs midway ends only at its 30 s timeout. A node was still recovering from an old disk when its source was paused, so two partitions had no majority for the whole pause of 35 s. | Open; `docs/guarantees.md` says so. |
+| 7 | A replica's deletion does not cancel its purge, which then logs a warning. | Open; harmless. |
+| 8 | A local cluster picks ports from 10,000 to 32,000. On a machine whose ephemeral ports begin at 16,384, one start failed, and the next succeeded. | Open; use `--base-port` there. |
+
+### The tests of bindings
+
+A binding now fixes only the stream and the primary key, and the simulator's `Model` and `DecisionTest` changed with it. Their assertions are as
+strict as P1: one outcome per key, and a conflict for every other payload. Their inputs had two gaps: no test reused a key in another stream, and
+the simulator never sent another amount for the same charge. `BindingTest` and `IdempotencyKeyRaceTest` close them. They failed when the stream was
+left out of the binding and payloads were not compared.
+
+### Not shown
+
+- The limits of the simulated power loss, as above.
+- Latency. On the separate machines p50 was 13 to 25 ms without a fault. Writes resumed 18 to 34 s after all nodes lost power.
+- Faults during `import` or `connect kafka` on separate machines, a failing Kafka broker, flipped bits, and state beyond 7 GB per node.
