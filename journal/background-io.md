@@ -50,7 +50,7 @@ With compaction running (checkpoints of 24 or 32 MiB):
 | 1,000,000 | | 105, 601 | 2,152 | over 2,000; 1.8% refused |
 | 1,000,000 | Data on tmpfs | 0, 0 | 0 | 25.8 (p99 14.6; 0.24% late) |
 
-1. **The shared disk.** A node writes about 200 bytes per event (log 80, records 60, window inputs 45, filter 15), and each round of
+1. **The shared disk.** A node writes about 200 bytes per event (by the formats: log 80, records 60, window inputs 45, filter 15), and each round of
    compaction reads and writes the 60 again. Three nodes at 1,000,000/s need about 1 GB/s, and this disk stalls from about 700 MiB/s.
    A node with a disk of its own needs a third of that.
 2. **Background CPUs.** On tmpfs, checkpoints (0.9 CPUs) and compaction (0.6) waited 2 s per second for the two CPUs that a 7-CPU node
@@ -68,4 +68,12 @@ retention need the garbage collection that RocksDB provides.
 | The owner looks up 32 writes together, to overlap cache misses | `RecordIndex.findEntry` was 4.6% of a shard's profile, and is under 0.8%; the prefetch of the filter costs 0.8% |
 | Inlining limits, compact object headers, AVX2 only, the parallel collector | None beyond noise in `ApplyBenchmark` (1,050 to 1,310 ns); not kept |
 | Twice the write rate limits and half the longest pause, at 250,000/s | p50 6.5 instead of 7.6 ms, for 31 instead of 26 µs and a delay line at 78%; not kept |
-| `PerMethodTrapLimit=0` ([failover](failover.md)), at 800,000/s | Costs nothing measurable: shards used 2.74 and 2.64 CPUs with it, 2.77 and 2.67 without |
+| `PerMethodTrapLimit=0`, at 800,000/s | Seemed free: shards used 2.74 and 2.64 CPUs with it, 2.77 and 2.67 without. That was wrong: see [failover](failover.md#the-trap-options-removed) |
+| Two queues per zone in the lab's delay line | With 2,025 connections at 250,000/s, p99.9 fell from 565 and 926 ms to 19, 21 and 47 ms; the generator is still late |
+| The client's and the generator's counters on separate cache lines | Not measured by itself; they were about 16% of a client thread's profile |
+
+## Long runs after the change
+
+A run of 400 s after the window had filled held the limit (16.7 ms). A run of 600 s on a machine with an ordinary CPU weight did
+not (43 ms). Its tail has no waves: the mean p99.9 of a second is 19 to 30 ms in every half minute, and bounded-stale reads, which
+touch no disk, have a p99.9 of 19 ms. Steal time was not recorded, so the host is the suspected cause and not a proven one.

@@ -20,4 +20,11 @@ includes a minute of another benchmark.
 The baseline sustained neither rate, and its generator was late at both; `d3b36fe` sustained both in every run. At 250,000/s
 the median p99.9 fell from 698 to 11.2 ms, and the CPU time per authorization from 51 to 24 µs. No answer was wrong.
 
-The 10-minute runs are in [docs/performance.md](../docs/performance.md#long-runs); the baseline has none.
+Repeated with `9fcd192`, at 250,000/s for 8 s, with seed 7107, alternately:
+
+| Commit | p50 ms | p99.9 ms | CPU µs |
+|---|---|---|---|
+| `baseline` | 132, 199, 165 | 1,107, 924, 396 | 56, 54, 51 |
+| `9fcd192` | 8.0, 8.0, 7.9 | 12.0, 11.9, 11.5 | 25, 24, 25 |
+
+The long runs are in [docs/performance.md](../docs/performance.md#long-runs); the baseline has none.

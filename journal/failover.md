@@ -24,7 +24,7 @@ last frame, at a load average of about 15. Both runs already had the silence det
 - The guess about the reset was right: it came about 100 ms late even for a node with little state.
 - The larger cause was not guessed. C2 had compiled the branches of an election as traps, so the shards fell back to the interpreter
   just when the clients resent their backlog. From the first new owner to the last answer took 238 ms, and 47 ms with
-  `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`. What these options cost at saturation was not measured.
+  `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`. They were later removed: see below.
 - The last client learnt the last owner 37 ms after its election. With the same options in the client's JVM, and the nodes' classes
   preloaded, that took 11 and 13 ms in two runs. The generator does not use them, since an application would not by default.
 - `-Xlog:deoptimization` then still showed traps for unloaded classes, such as `Owner` on a node that had only followed. A node now
@@ -109,3 +109,23 @@ than 128 requests waiting. Nothing is counted while the queue is less than half 
 The suite's first version required it within the recovery timeout, and failed with seed 1 after 168 s. That version was never
 committed, so the check was rebuilt from [its description](fault-suite.md). `fault-test --seed 1 --duration 200s` passed with it before
 the changes above (11 faults, even after at most 32 s) and after them (12 faults, at most 22 s).
+
+## The trap options, removed
+
+With them (`9fcd192`), the highest rate that 4-CPU nodes held was 300,000/s, in one of three rounds; it had been 450,000 to
+600,000/s. A comparison at 800,000/s on 7 CPUs had shown no cost, and was believed. These runs are at 450,000/s on 4 CPUs, 14 s
+each, on one machine. The first figure of each cell is from minutes in which the host took 0.2 to 0.3 CPUs.
+
+| Code | User CPU of a node's two shards | p99.9 ms |
+|---|---|---|
+| `c838836`, before the new functions, hashed cards and metrics | 1.25, 1.17 | 21.3, 13.4 |
+| `77c85ce`, with the options | 1.54, 1.55, 1.31 | 32.4, 17.9, 21.0 |
+| `77c85ce`, without them | 1.35, 1.18 | 27.2, 15.0 |
+
+On a quiet machine at 250,000/s the options did not shorten the gaps either, so the gain is that of the other changes.
+
+| Gap ms | Kill | Pause | Zone cut | Restart |
+|---|---|---|---|---|
+| Before this entry's changes | 254, 326, 468 | 334 | 252 to 277 | 48 |
+| With the options (`f10b9fe`) | 107, 139 | 119, 117 | 89, 99 | 29, 13 |
+| Without them (`5bdcecd`) | 102, 102 | 119 | 81 | 33 |
