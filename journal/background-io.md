@@ -77,3 +77,16 @@ retention need the garbage collection that RocksDB provides.
 A run of 400 s after the window had filled held the limit (16.7 ms). A run of 600 s on a machine with an ordinary CPU weight did
 not (43 ms). Its tail has no waves: the mean p99.9 of a second is 19 to 30 ms in every half minute, and bounded-stale reads, which
 touch no disk, have a p99.9 of 19 ms. Steal time was not recorded, so the host is the suspected cause and not a proven one.
+
+## Short runs that missed
+
+All had the JIT's [trap options](failover.md#the-trap-options-removed). One run each.
+
+| Commit | Run | p99.9 ms |
+|---|---|---:|
+| `f10b9fe` | 1,000,000/s, directly after the steps of 500,000 and 750,000/s that held | 192 |
+| `c5ea85a` | 1,000,000/s from empty state, while the host took 0.7 CPUs | 53 |
+| `9fcd192` | 900,000/s on 8-CPU nodes with 4 shards, and with 5; the generator was late | 45; 150 |
+| `f10b9fe` | Fraud rules at 250,000/s (150,000/s held at 11.7 ms) | 50 |
+| `9fcd192` | Fraud rules at 250,000/s on 8-CPU nodes with 5 shards; the generator was late | 31 |
+| `f10b9fe` | 500,000/s on 4-CPU nodes after a surge to 1,000,000/s, of which 593,960/s were answered; the limit did not hold again | 28 to 85 by second |

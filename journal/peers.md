@@ -160,3 +160,21 @@ Velocity's other short runs (`d3b36fe`) are each in docs/performance.md, with at
 
 The Valkey variants are not ranked, `kafka.commit_interval=20ms` is untried, and neither Hazelcast nor Valkey was driven
 beyond its saturation.
+
+## Rounds after the new functions
+
+Three rounds each at `9fcd192`, with the JIT's [trap options](failover.md#the-trap-options-removed), and at `5bdcecd`, without
+them. The latter are in [peers.csv](../benchmarks/results/peers.csv). The generator was late in almost every step.
+
+| At `9fcd192` | Rate | p99.9 ms, by round |
+|---|---:|---|
+| Velocity | 300,000 | 17.5, 20.1, 51.2 |
+| | 400,000 | 26.9, 27.1, 27.7 |
+| | 500,000 | 31.8, 26.5, 39.3 |
+| | 600,000 | over 2,000, 90.6, 121 |
+| Hazelcast | 125,000 | 15.6, 17.2, 29.4 |
+| | 150,000 | 14.6, 13.2, 11.5 |
+| | 175,000 | 28.0, 17.7, 16.5 |
+| | 200,000 | 42.8, 26.2, 25.2 |
+
+Without the options, Velocity's first step (350,000/s) still missed in every round, by more than the next step did in two. Why is not known.
