@@ -37,6 +37,7 @@ final class Connection {
 
     // Durations of silence, in health checks. A pause of the client itself therefore counts as one interval.
     private static final int PROBE_AFTER_CHECKS = 2;
+    private static final int UNRESPONSIVE_AFTER_CHECKS = 4;
     private static final int IDLE_PROBE_AFTER_CHECKS = 40;
     private static final int REPLACE_AFTER_CHECKS = 22;
     private static final int WELCOME_TIMEOUT_CHECKS = 60;
@@ -92,6 +93,11 @@ final class Connection {
 
     boolean isWritable() {
         return ready && channel != null && channel.isWritable();
+    }
+
+    /** Returns whether the connection is writable, and has not left a PING unanswered. */
+    boolean isResponsive() {
+        return isWritable() && !(probing && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS);
     }
 
     /** Returns whether several sockets in a row have failed. A single failure also happens to a node that is up. */
@@ -174,6 +180,8 @@ final class Connection {
         } else if (probing) {
             if (silentCheckCount >= REPLACE_AFTER_CHECKS) {
                 replaceSocket(channel, "no answer to PING");
+            } else if (silentCheckCount == UNRESPONSIVE_AFTER_CHECKS) {
+                pool.onUnresponsive(this);
             }
         } else if (silentCheckCount >= (unansweredCount > 0 ? PROBE_AFTER_CHECKS : IDLE_PROBE_AFTER_CHECKS)) {
             probing = true;

@@ -206,6 +206,10 @@ final class ConnectionPool {
         dispatcher.onResponse(connection, response);
     }
 
+    void onUnresponsive(Connection connection) {
+        dispatcher.onUnresponsive(connection);
+    }
+
     void onDisconnected(Connection connection) {
         for (PartitionRoute route : routes) {
             route.recordDisconnection(connection);

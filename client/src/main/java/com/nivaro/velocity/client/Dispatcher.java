@@ -77,7 +77,11 @@ final class Dispatcher {
         }
         PartitionOwner hint = new PartitionOwner(request.partition, response.readVarInt(), response.readVarLong());
         request.pendingMask &= ~(1 << index);
-        handleRefusal(request, refusal, System.nanoTime());
+        long nowNanos = System.nanoTime();
+        if (refusal.getCode() == ErrorCode.NOT_OWNER) {
+            pool.getRoute(request.partition).recordRedirect(index, nowNanos);
+        }
+        handleRefusal(request, refusal, nowNanos);
         pool.updateOwner(hint);
         if (refusal.getCode() == ErrorCode.WRONG_SHARD && pool.isSettledReplica(request.partition, connection)) {
             connection.reconnect("the shard does not hold the partition");
@@ -94,6 +98,16 @@ final class Dispatcher {
                 schedule(request, nowNanos);
             } else if (request.kind == Request.Kind.OPERATOR && request.pendingMask == 0) {
                 schedule(request, nowNanos);
+            }
+        });
+    }
+
+    /** Sends the writes that wait at a silent follower to their owners. */
+    void onUnresponsive(Connection connection) {
+        long nowNanos = System.nanoTime();
+        table.forEach(request -> {
+            if (request.kind == Request.Kind.WRITE && request.findPendingIndex(connection) != Request.NONE) {
+                dispatch(request, nowNanos);
             }
         });
     }
@@ -140,7 +154,7 @@ final class Dispatcher {
             PartitionRoute route = pool.getRoute(request.partition);
             request.setCandidates(route.getConnections());
             if (request.kind == Request.Kind.WRITE) {
-                dispatchToReplica(request, route.chooseWriteIndex(request), nowNanos);
+                dispatchToReplica(request, route.chooseWriteIndex(request, nowNanos), nowNanos);
             } else if (request.pinnedNodeId != NodeAddress.NO_NODE) {
                 dispatchToReplica(request, route.findIndex(request.pinnedNodeId), nowNanos);
             } else {
@@ -238,7 +252,7 @@ final class Dispatcher {
             failRequest(request, refusal);
         } else if (overloaded) {
             schedule(request, nowNanos + OVERLOAD_BACKOFF.computeDelayNanos(request.retryCount++));
-        } else if (canTryAnotherReplica(request)) {
+        } else if (canTryAnotherReplica(request) || canTryOwner(request)) {
             dispatch(request, nowNanos);
         } else {
             schedule(request, nowNanos + RETRY_BACKOFF.computeDelayNanos(request.retryCount++));
@@ -247,6 +261,11 @@ final class Dispatcher {
 
     private boolean canTryAnotherReplica(Request<?> request) {
         return request.kind == Request.Kind.READ && request.pinnedNodeId == NodeAddress.NO_NODE;
+    }
+
+    private boolean canTryOwner(Request<?> request) {
+        return request.kind == Request.Kind.WRITE
+                && pool.getRoute(request.partition).hasUntriedOwner(request);
     }
 
     private <T> void completeRequest(Request<T> request, int index, ByteReader answer) {

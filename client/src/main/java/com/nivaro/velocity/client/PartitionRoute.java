@@ -27,6 +27,7 @@ final class PartitionRoute {
 
     private int ownerIndex = Request.NONE;
     private long ownerEpoch = -1;
+    private long forwardingResumeNanos = Long.MIN_VALUE;
 
     PartitionRoute(int localIndex) {
         this.localIndex = localIndex;
@@ -82,8 +83,28 @@ final class PartitionRoute {
         return true;
     }
 
-    /** Returns the owner; or each replica in turn if it is unknown or keeps denying its ownership. */
-    int chooseWriteIndex(Request<?> request) {
+    /** Sends writes straight to the owner for a while, if the replica at {@code index} is the one that forwards them. */
+    void recordRedirect(int index, long nowNanos) {
+        if (index == localIndex) {
+            forwardingResumeNanos = nowNanos + LAG_PROBE_INTERVAL_NANOS;
+        }
+    }
+
+    boolean hasUntriedOwner(Request<?> request) {
+        return ownerIndex != Request.NONE && (request.triedMask & 1 << ownerIndex) == 0;
+    }
+
+    /**
+     * Returns this zone's replica for a first attempt, because it answers a round trip sooner than a remote owner.
+     * Otherwise returns the owner; or each replica in turn if it is unknown or keeps denying its ownership.
+     */
+    int chooseWriteIndex(Request<?> request, long nowNanos) {
+        if (request.triedMask == 0
+                && request.type.isForwardable()
+                && nowNanos >= forwardingResumeNanos
+                && connections[localIndex].isResponsive()) {
+            return localIndex;
+        }
         boolean denied =
                 request.retryCount > MAX_RETRIES_AT_FORMER_OWNER && request.wasRefusedWith(ErrorCode.NOT_OWNER);
         return ownerIndex == Request.NONE || denied

@@ -22,7 +22,7 @@ final class Request<T> extends CompletableFuture<T> {
 
     /** How a request is routed and retried. */
     enum Kind {
-        /** Goes to the owner. */
+        /** Goes to the owner, at first through the replica in the client's zone. */
         WRITE,
         /** Goes to any replica, or to {@code pinnedNodeId}. */
         READ,

@@ -11,4 +11,12 @@ public interface ClientSession {
     default boolean isClosed() {
         return false;
     }
+
+    /**
+     * Reports that a request has been logged. Returns true if another replica answers it; the shard then writes no
+     * response.
+     */
+    default boolean tryDelegateAnswer(long requestId, long entryIndex, int commandIndex) {
+        return false;
+    }
 }

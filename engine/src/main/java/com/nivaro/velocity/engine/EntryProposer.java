@@ -9,7 +9,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Collects an owner's commands into log entries and stamps them with log time. An entry is proposed as soon as the
@@ -19,14 +18,15 @@ final class EntryProposer {
     /** The followers can commit without the owner's disk, so a slow fsync holds an entry back for at most this long. */
     private static final long MAX_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    private static final int MAX_ENTRY_BYTES = 128 * 1024;
+    static final int MAX_ENTRY_BYTES = 128 * 1024;
     private static final int HEADER_BYTES = RaftReplica.PAYLOAD_HEADER_BYTES + Long.BYTES;
 
     private final RaftReplica raft;
     private final ClusterClock clock;
     private final ByteWriter openEntry = new ByteWriter();
     private final ArrayDeque<ProposedEntry> proposedEntries = new ArrayDeque<>();
-    private List<@Nullable PendingWrite> openWrites = new ArrayList<>();
+    private List<PendingWrite> openWrites = new ArrayList<>();
+    private int openCommandCount;
     private long lastProposalNanos;
     private long logTime;
 
@@ -40,7 +40,9 @@ final class EntryProposer {
 
     void addWrite(PendingWrite write, long nowNanos) {
         write.prepared.writeCommand(write.stored, advanceLogTime(nowNanos), openEntry);
-        addCommand(write, nowNanos);
+        write.commandIndex = openCommandCount;
+        openWrites.add(write);
+        countCommand(nowNanos);
     }
 
     /** Adds the one command that {@code commandEncoder} writes. Nothing is added if it throws. */
@@ -52,12 +54,12 @@ final class EntryProposer {
             openEntry.truncate(previousSize);
             throw exception;
         }
-        addCommand(null, nowNanos);
+        countCommand(nowNanos);
     }
 
     /** Proposes the open entry if it is due, and returns the next deadline. */
     long poll(long nowNanos) {
-        if (openWrites.isEmpty()) {
+        if (openCommandCount == 0) {
             return Shard.NO_DEADLINE;
         }
         if (raft.getDurableIndex() < raft.getLastIndex() && nowNanos < lastProposalNanos + MAX_OPEN_NANOS) {
@@ -70,7 +72,7 @@ final class EntryProposer {
     /** Returns the requests of the entry at {@code index}, which is the next to be applied. */
     ProposedEntry removeProposedEntry(long index) {
         ProposedEntry entry = proposedEntries.poll();
-        if (entry == null || entry.getIndex() != index) {
+        if (entry == null || entry.index() != index) {
             throw new IllegalStateException("the owner in epoch=%d applies index=%d, which it did not propose"
                     .formatted(raft.getEpoch(), index));
         }
@@ -78,15 +80,15 @@ final class EntryProposer {
     }
 
     void forEachOpenWrite(Consumer<PendingWrite> action) {
-        new ProposedEntry(0, openWrites).forEachWrite(action);
+        openWrites.forEach(action);
     }
 
-    void forEachProposedWrite(Consumer<PendingWrite> action) {
-        proposedEntries.forEach(entry -> entry.forEachWrite(action));
+    void abandonProposedRequests(String reason) {
+        proposedEntries.forEach(entry -> entry.answers().abandonRequests(reason));
     }
 
-    private void addCommand(@Nullable PendingWrite write, long nowNanos) {
-        openWrites.add(write);
+    private void countCommand(long nowNanos) {
+        openCommandCount++;
         if (openEntry.getSize() >= MAX_ENTRY_BYTES) {
             proposeEntry(nowNanos);
         }
@@ -94,7 +96,15 @@ final class EntryProposer {
 
     private void proposeEntry(long nowNanos) {
         LittleEndian.putLong(openEntry.getArray(), RaftReplica.PAYLOAD_HEADER_BYTES, advanceLogTime(nowNanos));
-        proposedEntries.add(new ProposedEntry(raft.propose(openEntry.toByteArray()), openWrites));
+        long index = raft.propose(openEntry.toByteArray());
+        EntryAnswers answers = new EntryAnswers(openCommandCount);
+        for (PendingWrite write : openWrites) {
+            if (!write.request.session().tryDelegateAnswer(write.request.id(), index, write.commandIndex)) {
+                answers.setRequest(write.commandIndex, write.request);
+            }
+        }
+        proposedEntries.add(new ProposedEntry(index, openWrites, answers));
+        openCommandCount = 0;
         openWrites = new ArrayList<>(openWrites.size());
         openEntry.truncate(HEADER_BYTES);
         lastProposalNanos = nowNanos;

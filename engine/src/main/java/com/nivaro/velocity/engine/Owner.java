@@ -113,14 +113,13 @@ final class Owner {
 
     void applyEntry(long index, long epoch, byte[] payload, int offset) {
         ProposedEntry entry = proposer.removeProposedEntry(index);
-        state.applyEntry(epoch, payload, offset, entry);
-        entry.forEachWrite(writeCompletion);
+        state.applyEntry(epoch, payload, offset, entry.answers());
+        entry.writes().forEach(writeCompletion);
     }
 
     /** Answers every pending write, because ownership has ended. Only the proposed ones can still take effect. */
     void abortWrites(Consumer<PendingWrite> redirection) {
-        proposer.forEachProposedWrite(write -> write.request.refuse(
-                ErrorCode.OUTCOME_UNKNOWN, "the owner lost its majority after it logged the request"));
+        proposer.abandonProposedRequests("the owner lost its majority after it logged the request");
         proposer.forEachOpenWrite(redirection);
         lookups.forEachWrite(redirection);
         latches.forEachWaiter(redirection);

@@ -18,7 +18,13 @@ enum PeerMessageType {
     /** The reply: incarnation, round, source, its offset, and each destination with its last and trimmed sequence. */
     SOURCE_PROOF(6),
     /** A {@link #DELTA_BATCH} that a follower passes to its owner. The follower acknowledges it, not the owner. */
-    RELAYED_DELTA_BATCH(7);
+    RELAYED_DELTA_BATCH(7),
+    /** From a follower to its owner: incarnation, epoch, first sequence number, and each write's type, timeout and body. */
+    FORWARDED_WRITES(8),
+    /** A reply, before the entry: incarnation, epoch, entry index, command count, and each sequence number and command. */
+    LOGGED_WRITES(9),
+    /** A reply: incarnation, and the response frames of writes that were not logged, with sequence numbers as ids. */
+    REFUSED_WRITES(10);
 
     private static final PeerMessageType[] TYPES = values();
 

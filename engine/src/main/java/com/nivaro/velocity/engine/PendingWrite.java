@@ -20,6 +20,9 @@ final class PendingWrite {
     /** Whether a stored record is expected, as for a decision on an old event, so that its lookup reads the disk. */
     final boolean expectsRecord;
 
+    /** The index of its command within the log entry. */
+    int commandIndex;
+
     PendingWrite(Request request, PreparedWrite prepared, int bodyBytes, boolean expectsRecord) {
         weight = computeWeight(bodyBytes);
         this.expectsRecord = expectsRecord;

@@ -60,6 +60,15 @@ final class QueueAdmission {
             return false;
         }
 
+        @Override
+        public boolean tryDelegateAnswer(long requestId, long entryIndex, int commandIndex) {
+            boolean isDelegated = session.tryDelegateAnswer(requestId, entryIndex, commandIndex);
+            if (isDelegated) {
+                releaseWeight();
+            }
+            return isDelegated;
+        }
+
         private void releaseWeight() {
             if (!isReleased) {
                 isReleased = true;

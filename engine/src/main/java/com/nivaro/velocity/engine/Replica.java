@@ -1,12 +1,10 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.processor.PreparedWrite;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ReplicaReport;
@@ -20,12 +18,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One partition on one node: joins its replication, state, checkpoints, reads and, on the owner, writes. */
+/** One partition on one node: joins its replication, state, checkpoints, reads and writes. */
 final class Replica implements RaftHost, AutoCloseable {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
-    private static final long MAX_UNAPPLIED_BYTES = 16L << 20;
-    private static final String TOO_MANY_WRITES = "the partition has too many pending writes";
 
     private final ShardContext context;
     private final int partition;
@@ -34,10 +30,10 @@ final class Replica implements RaftHost, AutoCloseable {
     private final SourceProofResponder sourceProofResponder;
     private final DeltaAcknowledger deltaAcknowledger;
     private final DeltaBatchRouter deltaBatchRouter;
-    private final QueueAdmission writeAdmission;
+    private final WriteAdmission writes;
+    private final WriteForwarder forwarder;
+    private final ForwardedWriteReceiver forwardedWriteReceiver;
     private final OutboxAge outboxAge;
-
-    private final DeferredWrites deferredWrites = new DeferredWrites();
 
     private PartitionState state;
     private Checkpointer checkpointer;
@@ -52,7 +48,6 @@ final class Replica implements RaftHost, AutoCloseable {
     Replica(ShardContext context, RecoveredPartition recovered, long nowNanos) {
         this.context = context;
         partition = recovered.partition();
-        writeAdmission = new QueueAdmission(context.config().options().maxPendingRequests());
         outboxAge = new OutboxAge(context.getLayout().getPartitionCount());
         storage = new TrackedStorage(recovered.storage());
         state = recovered.checkpoint().state();
@@ -66,6 +61,9 @@ final class Replica implements RaftHost, AutoCloseable {
                 context.config().raftOptions(),
                 context.random().nextLong(),
                 nowNanos);
+        writes = new WriteAdmission(context, this, raft);
+        forwarder = new WriteForwarder(context, partition, raft);
+        forwardedWriteReceiver = new ForwardedWriteReceiver(context.messenger(), partition, raft, writes::admitWrite);
         sourceProofResponder = new SourceProofResponder(context, partition, raft);
         deltaAcknowledger = new DeltaAcknowledger(context, partition, nowNanos);
         deltaBatchRouter = new DeltaBatchRouter(context, partition, raft, deltaAcknowledger);
@@ -97,34 +95,29 @@ final class Replica implements RaftHost, AutoCloseable {
         return sourceProofResponder;
     }
 
-    void receiveWrite(FrameType type, Request request, ByteReader body) {
-        if (!raft.isOwner()) {
-            request.redirect(raft.getOwnerNodeId(), raft.getEpoch());
-            return;
-        }
-        String overload = writeAdmission.hasRoom(request.session(), getPendingWriteWeight())
-                ? findStateOverload()
-                : TOO_MANY_WRITES;
-        if (overload != null) {
-            request.refuse(ErrorCode.OVERLOADED, overload);
-            return;
-        }
-        int bodyBytes = body.getRemaining();
-        PreparedWrite prepared = owner == null || owner.isChangingSchema() || !deferredWrites.isEmpty()
-                ? null
-                : state.prepareWrite(type, body);
-        Request admitted =
-                writeAdmission.admitRequest(request, PendingWrite.computeWeight(bodyBytes), getPendingWriteWeight());
-        if (owner == null || prepared == null) {
-            deferredWrites.addWrite(type, admitted, body);
-        } else {
-            owner.addWrite(new PendingWrite(admitted, prepared, bodyBytes, type == FrameType.DECIDE));
+    @Nullable
+    Owner getOwner() {
+        return owner;
+    }
+
+    WriteForwarder getForwarder() {
+        return forwarder;
+    }
+
+    ForwardedWriteReceiver getForwardedWriteReceiver() {
+        return forwardedWriteReceiver;
+    }
+
+    void receiveWrite(FrameType type, Request request, ByteReader body, long nowNanos) {
+        if (raft.isOwner() || !type.isForwardable() || !forwarder.tryForwardWrite(type, request, body, nowNanos)) {
+            writes.admitWrite(type, request, body);
         }
     }
 
     void receiveDeltaBatch(int fromNodeId, boolean relayed, ByteReader batch, long nowNanos) {
-        DeltaReceiver receiver =
-                owner != null && raft.canPropose() && findLogOverload() == null ? owner.getDeltaReceiver() : null;
+        DeltaReceiver receiver = owner != null && raft.canPropose() && writes.findLogOverload() == null
+                ? owner.getDeltaReceiver()
+                : null;
         deltaBatchRouter.routeBatch(fromNodeId, relayed, batch, state, receiver, nowNanos);
     }
 
@@ -144,14 +137,14 @@ final class Replica implements RaftHost, AutoCloseable {
     /** Does all work that is due, and returns the next deadline. */
     long poll(long nowNanos) {
         long deadline = owner == null ? Shard.NO_DEADLINE : owner.proposeCommands(nowNanos);
+        forwardedWriteReceiver.sendReplies();
         deadline = Math.min(deadline, raft.poll(nowNanos));
+        deadline = Math.min(deadline, forwarder.poll(nowNanos));
         if (owner == null && raft.canPropose() && context.clock().isKnown()) {
             owner = new Owner(context, raft, state, storage, checkpointer, nowNanos);
         }
         if (owner != null) {
-            if (!deferredWrites.isEmpty() && !owner.isChangingSchema()) {
-                resumeWrites(owner);
-            }
+            writes.resumeDeferredWrites(owner);
             deadline = Math.min(deadline, owner.poll(nowNanos));
         }
         deadline = Math.min(deadline, deltaAcknowledger.poll(state, raft.getOwnerNodeId(), nowNanos));
@@ -188,6 +181,8 @@ final class Replica implements RaftHost, AutoCloseable {
         VelocityException reason = new VelocityException(
                 ErrorCode.WRONG_SHARD, "partition=%d has moved to another node".formatted(partition));
         onOwnerChanged(NodeAddress.NO_NODE, raft.getEpoch());
+        forwardedWriteReceiver.sendReplies();
+        forwarder.abandonWrites(Long.MAX_VALUE);
         reads.close(reason);
         checkpointer.refuseWaiters(reason);
         backupRecorder.abortRecording("it has moved to another node");
@@ -208,7 +203,7 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     ShardStatus.Replica getStatus(long nowNanos) {
-        String overload = raft.isOwner() ? findWriteOverload() : null;
+        String overload = raft.isOwner() ? writes.findWriteOverload() : null;
         String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
         return new ShardStatus.Replica(
                 partition,
@@ -271,7 +266,7 @@ final class Replica implements RaftHost, AutoCloseable {
         appliedBytes += payload.length;
         backupRecorder.recordEntry(index, epoch, payload, offset);
         if (owner == null) {
-            state.applyEntry(epoch, payload, offset, null);
+            state.applyEntry(epoch, payload, offset, forwarder.takeAnswers(index, epoch));
         } else {
             owner.applyEntry(index, epoch, payload, offset);
         }
@@ -288,7 +283,8 @@ final class Replica implements RaftHost, AutoCloseable {
             owner.abortWrites(redirection);
             owner = null;
         }
-        deferredWrites.drainWrites(write -> write.request().redirect(ownerNodeId, epoch));
+        writes.redirectDeferredWrites(ownerNodeId, epoch);
+        forwarder.onOwnerChanged(context.host().getMonotonicNanos());
     }
 
     @Override
@@ -304,20 +300,6 @@ final class Replica implements RaftHost, AutoCloseable {
     @Override
     public void close() {
         state.close();
-    }
-
-    private void resumeWrites(Owner currentOwner) {
-        deferredWrites.drainWrites(write -> {
-            try {
-                PreparedWrite prepared = state.prepareWrite(write.type(), new ByteReader(write.body()));
-                currentOwner.addWrite(new PendingWrite(
-                        write.request(), prepared, write.body().length, write.type() == FrameType.DECIDE));
-            } catch (VelocityException refusal) {
-                write.request().refuse(context.schemas().translateRefusal(state, refusal));
-            } catch (MalformedDataException exception) {
-                write.request().refuseMalformed(exception);
-            }
-        });
     }
 
     private void attachState(long checkpointIndex, long nowNanos) {
@@ -360,33 +342,7 @@ final class Replica implements RaftHost, AutoCloseable {
         }
     }
 
-    private @Nullable String findWriteOverload() {
-        return getPendingWriteWeight() >= context.config().options().maxPendingRequests()
-                ? TOO_MANY_WRITES
-                : findStateOverload();
-    }
-
     private static long computeStalenessMillis(long freshNanos, long nowNanos) {
         return freshNanos == Freshness.NEVER ? -1 : TimeUnit.NANOSECONDS.toMillis(nowNanos - freshNanos);
-    }
-
-    private int getPendingWriteWeight() {
-        return deferredWrites.getWeight() + (owner == null ? 0 : owner.getPendingWeight());
-    }
-
-    private @Nullable String findStateOverload() {
-        if (state.getOutboxBytes() > context.config().options().maxOutboxBytes()) {
-            return "too many secondary-key updates wait for an unavailable partition";
-        }
-        return findLogOverload();
-    }
-
-    private @Nullable String findLogOverload() {
-        if (owner != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
-            return "replication is behind";
-        }
-        return checkpointer.isBehind()
-                ? "checkpoints are behind"
-                : context.host().getResourceShortage();
     }
 }

@@ -1,7 +1,9 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -13,6 +15,11 @@ record Request(ClientSession session, long id, long deadlineNanos, RequestMeter.
     /** For a request that does not come from a client, and is not measured. */
     Request(ClientSession session, long id, long deadlineNanos) {
         this(session, id, deadlineNanos, null);
+    }
+
+    /** Reads a timeout in milliseconds, and returns when it ends. */
+    static long readDeadlineNanos(ByteReader frame, long arrivalNanos) {
+        return arrivalNanos + Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS) * 1_000_000;
     }
 
     /** Returns the buffer for the response, which the caller writes at once. */

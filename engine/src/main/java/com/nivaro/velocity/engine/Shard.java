@@ -5,7 +5,6 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
@@ -93,10 +92,10 @@ public final class Shard implements AutoCloseable {
         FrameType type = FrameType.read(frame);
         long requestId = frame.readVarLong();
         int partition = frame.readVarInt();
-        long timeoutMillis = Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS);
         long arrivalNanos = getInputNanos();
+        long deadlineNanos = Request.readDeadlineNanos(frame, arrivalNanos);
         RequestMeter.Sample sample = meters[Operation.fromFrameType(type).ordinal()].countRequest(arrivalNanos);
-        Request request = new Request(session, requestId, arrivalNanos + timeoutMillis * 1_000_000, sample);
+        Request request = new Request(session, requestId, deadlineNanos, sample);
         try {
             if (partition == ClusterLayout.METADATA_PARTITION) {
                 host.receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), frame);
@@ -104,7 +103,7 @@ public final class Shard implements AutoCloseable {
             }
             switch (type) {
                 case APPEND, BIND, DECIDE, ACCEPT_RESTORE ->
-                    getReplica(partition).receiveWrite(type, request, frame);
+                    getReplica(partition).receiveWrite(type, request, frame, arrivalNanos);
                 case READ_AGGREGATES,
                         READ_EVENT,
                         READ_STATE,
@@ -167,6 +166,10 @@ public final class Shard implements AutoCloseable {
                 replica.receiveDeltaBatch(
                         fromNodeId, type == PeerMessageType.RELAYED_DELTA_BATCH, frame, getInputNanos());
             case DELTA_ACKNOWLEDGEMENT -> replica.receiveDeltaAcknowledgement(fromNodeId, frame, getInputNanos());
+            case FORWARDED_WRITES ->
+                replica.getForwardedWriteReceiver().receiveWrites(fromNodeId, frame, getInputNanos());
+            case LOGGED_WRITES -> replica.getForwarder().receiveLoggedWrites(frame, getInputNanos());
+            case REFUSED_WRITES -> replica.getForwarder().receiveRefusals(frame);
             case SOURCE_PROOF_REQUEST -> replica.getSourceProofResponder().receiveRequest(fromNodeId, frame);
             case SOURCE_PROOF ->
                 context.sourceProofRounds()
@@ -284,6 +287,10 @@ public final class Shard implements AutoCloseable {
 
     public boolean ownsPartitions() {
         return replicas.stream().anyMatch(replica -> replica.getRaft().isOwner());
+    }
+
+    public boolean hasForwardedWrites() {
+        return replicas.stream().anyMatch(replica -> !replica.getForwarder().isIdle());
     }
 
     public ShardStatus getStatus() {

@@ -5,7 +5,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Receives the results of an entry on the owner. Each command, once it has taken effect, makes exactly one call of
+ * Receives the results of an entry on a replica where clients wait for them. Each command makes exactly one call of
  * {@link #beginAnswer} or {@link #refuse}. The answer of a deliver, trim or digest command is empty.
  */
 public interface AnswerSink {

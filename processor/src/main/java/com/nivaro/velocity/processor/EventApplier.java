@@ -45,12 +45,12 @@ final class EventApplier {
         FieldValues values = valuesByStream[streamId];
         values.loadFields(payload, reader.getOffset(), reader.getRemaining());
         boolean excludesCurrent = (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0;
-        if (sink != null && excludesCurrent) {
+        ByteWriter answer = sink == null ? null : sink.beginAnswer();
+        if (answer != null && excludesCurrent) {
             primary.loadTotals(payload, key.keyOffset, key.keyLength, logTime);
         }
-        aggregator.addEvent(payload, start, key, time, values, sink != null && !excludesCurrent);
+        aggregator.addEvent(payload, start, key, time, values, answer != null && !excludesCurrent);
 
-        ByteWriter answer = sink == null ? null : sink.beginAnswer();
         if (sink != null && answer != null) {
             writeAppendAnswer(primary, answer);
             sink.endAnswer();

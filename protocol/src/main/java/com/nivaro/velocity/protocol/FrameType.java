@@ -55,6 +55,11 @@ public enum FrameType {
         return type;
     }
 
+    /** Returns whether a follower passes a request of this type to the owner, and then answers it itself. */
+    public boolean isForwardable() {
+        return this == APPEND || this == BIND || this == DECIDE;
+    }
+
     /** Starts a frame of this type and returns the offset to pass to {@link ByteWriter#endLengthPrefix}. */
     public int beginFrame(ByteWriter writer) {
         int prefixOffset = writer.beginLengthPrefix();

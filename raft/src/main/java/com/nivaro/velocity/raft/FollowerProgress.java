@@ -41,6 +41,7 @@ final class FollowerProgress {
     private int penalty;
     private long targetVersion;
     private long sentCommitIndex;
+    private long sentDurableIndex;
     private long lastSendNanos;
 
     FollowerProgress(ReplicaContext context, int nodeId) {
@@ -150,11 +151,18 @@ final class FollowerProgress {
      * Sends at most one message, and returns when the next is due.
      *
      * @param flags of {@link Append}; if any is set, a message is sent even without entries
+     * @param isQuorum whether the follower may commit what it has synced, up to {@code durableIndex}
      */
-    long sendAppend(int flags) {
+    long sendAppend(int flags, long durableIndex, boolean isQuorum) {
         long nowNanos = context.nowNanos;
         EntryBatch batch = takeBatch();
-        if (batch == null && flags == 0 && !rounds.isAnswerDue() && nowNanos < getCommitDeadlineNanos()) {
+        boolean enablesCommit =
+                isQuorum && Math.min(durableIndex, nextIndex - 1) > Math.max(sentDurableIndex, sentCommitIndex);
+        if (batch == null
+                && flags == 0
+                && !enablesCommit
+                && !rounds.isAnswerDue()
+                && nowNanos < getCommitDeadlineNanos()) {
             return getCommitDeadlineNanos();
         }
         boolean needsCheckpoint = loader.isMissing(nextIndex);
@@ -166,9 +174,10 @@ final class FollowerProgress {
                 nodeId,
                 new Append(
                         context.getEpoch(),
-                        flags,
+                        flags | (isQuorum ? Append.QUORUM : 0),
                         session,
                         log.getCommitIndex(),
+                        durableIndex,
                         context.checkpoints.getPeerNeededIndex(),
                         needsCheckpoint ? loader.getLastMissingIndex(nextIndex) : 0,
                         context.rounds.getStartedRound(),
@@ -176,6 +185,7 @@ final class FollowerProgress {
                         rounds.takeProvenRound(),
                         batch));
         sentCommitIndex = log.getCommitIndex();
+        sentDurableIndex = durableIndex;
         lastSendNanos = nowNanos;
         return canSendEntries() ? nowNanos : Long.MAX_VALUE;
     }

@@ -4,12 +4,20 @@ import com.nivaro.velocity.raft.Message.Acknowledgement;
 import com.nivaro.velocity.raft.Message.Append;
 import org.jspecify.annotations.Nullable;
 
-/** A follower's side of replication within one epoch. It sends at most one acknowledgement per poll. */
+/**
+ * A follower's side of replication within one epoch. It sends at most one acknowledgement per poll. If it is a quorum
+ * together with the owner, it commits what both have synced, a round trip before the owner could report that.
+ */
 final class FollowerRole {
     private final ReplicaContext context;
     private final RaftLog log;
     private long session;
     private long matchIndex;
+
+    /** Entries up to here are in this log and durable on the owner, and so commit once they are durable here. */
+    private long committableIndex;
+
+    private boolean isQuorumWithOwner;
     private long ownerRound;
     private long acknowledgedIndex;
     private boolean isAnswerDue;
@@ -30,6 +38,15 @@ final class FollowerRole {
     /** Forgets how far the log matches the owner's, because it was changed by other means. */
     void forgetMatch() {
         matchIndex = 0;
+        committableIndex = 0;
+    }
+
+    boolean isQuorumWithOwner() {
+        return isQuorumWithOwner;
+    }
+
+    void advanceCommitIndex() {
+        log.advanceCommitIndex(Math.min(committableIndex, log.getDurableIndex()));
     }
 
     void receiveAppend(int ownerNodeId, Append append) {
@@ -52,7 +69,12 @@ final class FollowerRole {
         log.advanceCommitIndex(Math.min(append.commitIndex(), matchIndex));
         // The owner echoes a round only if a majority was in this epoch after the round started.
         if (context.isVerified && matchIndex > 0 && append.followerIncarnation() == context.incarnation) {
-            context.rounds.recordProof(append.followerRound(), append.commitIndex());
+            context.rounds.recordProof(append.followerRound(), append.getReadIndex());
+            isQuorumWithOwner = append.hasFlag(Append.QUORUM);
+            // Without a recent echo, the message may be from before the owner lost its disk.
+            if (isQuorumWithOwner && append.followerRound() > context.getRoundAtLastNonce(ownerNodeId)) {
+                committableIndex = Math.max(committableIndex, Math.min(append.durableIndex(), matchIndex));
+            }
         }
     }
 

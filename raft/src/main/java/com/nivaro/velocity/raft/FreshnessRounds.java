@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 
 /**
  * Numbered ReadIndex rounds. A round is proven when a majority has been seen in one epoch after its start, and
- * confirmed when the owner's commit index at that time has been applied here.
+ * confirmed when everything that any replica can have committed at its start has been applied here.
  */
 final class FreshnessRounds {
     /** Rounds whose start is remembered. The proof of an older round is ignored. */
@@ -16,7 +16,9 @@ final class FreshnessRounds {
 
     private final RaftOptions options;
     private final long[] startNanosByRound = new long[HISTORY_SIZE];
+    private final long[] announcedIndexByRound = new long[HISTORY_SIZE];
     private final ArrayDeque<Proof> unappliedProofs = new ArrayDeque<>();
+    private long announcedIndex;
     private long requestedRound;
     private long startedRound;
     private long provenRound;
@@ -67,7 +69,7 @@ final class FreshnessRounds {
     void startPiggybackedRound(long nowNanos) {
         boolean isIntervalOver = nowNanos - startNanosByRound[getSlot(startedRound)] >= options.roundIntervalNanos();
         if (isIntervalOver && requestedRound <= startedRound) {
-            startNanosByRound[getSlot(++startedRound)] = nowNanos;
+            recordStart(nowNanos);
         }
     }
 
@@ -76,11 +78,24 @@ final class FreshnessRounds {
         backgroundStartNanos = nowNanos;
     }
 
+    /** Sets the durable index that this replica has announced as the owner, for the rounds that start from now on. */
+    void setAnnouncedIndex(long index) {
+        announcedIndex = index;
+    }
+
+    long getAnnouncedIndex(long round) {
+        return announcedIndexByRound[getSlot(round)];
+    }
+
     void recordProof(long round, long readIndex) {
         if (round <= provenRound || round > startedRound || round <= startedRound - HISTORY_SIZE) {
             return;
         }
         provenRound = round;
+        // A former owner's read index can name entries that were never committed, and must not hold up this proof.
+        while (!unappliedProofs.isEmpty() && unappliedProofs.getLast().readIndex() >= readIndex) {
+            unappliedProofs.removeLast();
+        }
         if (unappliedProofs.size() == MAX_UNAPPLIED_PROOFS) {
             unappliedProofs.removeLast();
         }
@@ -97,7 +112,13 @@ final class FreshnessRounds {
 
     private void startRound(long nowNanos) {
         earliestStartNanos = nowNanos + options.roundIntervalNanos();
-        startNanosByRound[getSlot(++startedRound)] = nowNanos;
+        recordStart(nowNanos);
+    }
+
+    private void recordStart(long nowNanos) {
+        int slot = getSlot(++startedRound);
+        startNanosByRound[slot] = nowNanos;
+        announcedIndexByRound[slot] = announcedIndex;
     }
 
     private static int getSlot(long round) {

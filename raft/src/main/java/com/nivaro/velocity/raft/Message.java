@@ -45,16 +45,18 @@ sealed interface Message {
      * From the owner: entries, or a heartbeat if there are none.
      *
      * @param session rises whenever the owner restarts the stream of entries, so that it can ignore older rejections
+     * @param durableIndex the owner's log is durable up to here, so a follower may have committed that far
      * @param peerNeededIndex the lowest index that some replica still needs
      * @param missingIndex if not 0, the follower needs a checkpoint that covers this entry
      * @param ownerRound the owner's latest freshness round
-     * @param followerRound the latest round of {@code followerIncarnation}, proven at {@code commitIndex}; or 0
+     * @param followerRound the latest round of {@code followerIncarnation}, proven at {@link #getReadIndex}; or 0
      */
     record Append(
             long epoch,
             int flags,
             long session,
             long commitIndex,
+            long durableIndex,
             long peerNeededIndex,
             long missingIndex,
             long ownerRound,
@@ -70,10 +72,14 @@ sealed interface Message {
         /** The owner hands over: the follower starts an election without PreVote. */
         static final int CAMPAIGN = 2;
 
+        /** The owner and this follower are a commit quorum. */
+        static final int QUORUM = 4;
+
         static Append read(long epoch, ByteReader reader) {
             return new Append(
                     epoch,
                     reader.readByte(),
+                    readNumber(reader),
                     readNumber(reader),
                     readNumber(reader),
                     readNumber(reader),
@@ -84,6 +90,11 @@ sealed interface Message {
                     EntryBatch.read(reader, epoch));
         }
 
+        /** Returns an index that covers everything committed on any replica when this message was sent. */
+        long getReadIndex() {
+            return Math.max(commitIndex, durableIndex);
+        }
+
         boolean hasFlag(int flag) {
             return (flags & flag) != 0;
         }
@@ -91,7 +102,8 @@ sealed interface Message {
         @Override
         public void write(ByteWriter writer) {
             writer.writeByte(TYPE).writeVarLong(epoch).writeByte(flags).writeVarLong(session);
-            writer.writeVarLong(commitIndex).writeVarLong(peerNeededIndex).writeVarLong(missingIndex);
+            writer.writeVarLong(commitIndex).writeVarLong(durableIndex);
+            writer.writeVarLong(peerNeededIndex).writeVarLong(missingIndex);
             writer.writeVarLong(ownerRound).writeLong(followerIncarnation).writeVarLong(followerRound);
             batch.write(writer);
         }

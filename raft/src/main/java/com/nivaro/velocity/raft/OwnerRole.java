@@ -18,6 +18,9 @@ final class OwnerRole {
     private int ownMask;
     private long provenRound;
 
+    /** The durable index that followers are told. They can commit up to here before this replica does. */
+    private long announcedIndex;
+
     OwnerRole(ReplicaContext context, Handover handover) {
         this.context = context;
         this.handover = handover;
@@ -108,17 +111,26 @@ final class OwnerRole {
             }
         }
         int flags = context.rounds.startDueRound(context.nowNanos) ? Append.URGENT : 0;
+        boolean followersCommit = isConfigurationCommitted() && !configuration.isJoint();
+        if (followersCommit) {
+            announcedIndex = log.getDurableIndex();
+            context.rounds.setAnnouncedIndex(announcedIndex);
+        }
         handover.update(followers, isConfigurationCommitted());
         long deadlineNanos = Long.MAX_VALUE;
         for (FollowerProgress follower : followers) {
             int campaignFlag = handover.takeCampaignSignal(follower) ? Append.CAMPAIGN : 0;
-            deadlineNanos = Math.min(deadlineNanos, follower.sendAppend(flags | campaignFlag));
+            boolean isQuorum = followersCommit && configuration.isCommitQuorum(ownMask | follower.getMask());
+            deadlineNanos =
+                    Math.min(deadlineNanos, follower.sendAppend(flags | campaignFlag, announcedIndex, isQuorum));
         }
         if (configuration.isMajority(ownMask)) {
             provenRound = context.rounds.getStartedRound();
         }
         if (hasCommitted) {
-            context.rounds.recordProof(provenRound, log.getCommitIndex());
+            // A round from an earlier epoch can have a higher index, of entries that have been replaced.
+            long indexAtStart = Math.min(announcedIndex, context.rounds.getAnnouncedIndex(provenRound));
+            context.rounds.recordProof(provenRound, Math.max(log.getCommitIndex(), indexAtStart));
         }
         return deadlineNanos;
     }

@@ -132,6 +132,8 @@ public final class RaftReplica {
         pollRole();
         if (owner != null) {
             owner.advanceCommitIndex();
+        } else {
+            follower.advanceCommitIndex();
         }
         applyCommittedEntries();
         if (owner != null) {
@@ -192,8 +194,22 @@ public final class RaftReplica {
         return owner != null;
     }
 
+    /** Returns whether this replica is a healthy follower that is in contact with its owner and keeps up with it. */
+    public boolean isCurrentFollower(long nowNanos) {
+        return owner == null
+                && getOwnerNodeId() != NO_NODE
+                && follower.isQuorumWithOwner()
+                && context.isHealthy()
+                && getFreshInstantNanos() > nowNanos - 2 * context.options.heartbeatNanos();
+    }
+
     public int getOwnerNodeId() {
         return context.getOwnerNodeId();
+    }
+
+    /** Returns a number that distinguishes this start of the replica from every other. */
+    public long getIncarnation() {
+        return context.incarnation;
     }
 
     public long getEpoch() {
@@ -368,6 +384,7 @@ public final class RaftReplica {
 
     private void answerNonce(int peerId, long nonce) {
         election.excludeVoter(peerId);
+        context.recordNonce(peerId);
         boolean isLearner = owner != null && owner.receiveNonce(peerId, nonce);
         Membership membership = context.getMembership();
         context.sendWhenDurable(

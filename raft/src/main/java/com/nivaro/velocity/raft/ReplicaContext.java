@@ -3,7 +3,9 @@ package com.nivaro.velocity.raft;
 import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
 import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
 
@@ -37,6 +39,7 @@ final class ReplicaContext {
     boolean isPollRequested = true;
 
     private final ArrayDeque<DeferredMessage> deferredMessages = new ArrayDeque<>();
+    private final Map<Integer, Long> roundAtLastNonceByPeer = new HashMap<>();
     private Membership membership;
     private long lastSession;
     private HardState hardState;
@@ -125,6 +128,15 @@ final class ReplicaContext {
     /** Returns a number for a stream of entries that exceeds all earlier ones, also those of a removed follower. */
     long createSession() {
         return ++lastSession;
+    }
+
+    void recordNonce(int peerId) {
+        roundAtLastNonceByPeer.put(peerId, rounds.getStartedRound());
+    }
+
+    /** Returns the last round that had started when {@code peerId} last asked to verify its disk, or 0. */
+    long getRoundAtLastNonce(int peerId) {
+        return roundAtLastNonceByPeer.getOrDefault(peerId, 0L);
     }
 
     long getEpoch() {

@@ -172,13 +172,13 @@ public final class ShardThread implements ShardHost {
         executeTask(() -> getShard().onPeerDisconnected(nodeId));
     }
 
-    /** Hands ownership over, and returns a future of whether the shard still owns a partition. May be repeated. */
+    /** Hands ownership over, and returns a future of whether writes still depend on the shard. May be repeated. */
     public CompletableFuture<Boolean> handOverPartitions() {
         return CompletableFuture.supplyAsync(
                 () -> {
                     metadata.beginShutdown();
                     getShard().beginShutdown();
-                    return getShard().ownsPartitions();
+                    return getShard().ownsPartitions() || getShard().hasForwardedWrites();
                 },
                 this::executeTask);
     }

@@ -1,0 +1,180 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the writes of a follower's clients to the owner, and answers them when this replica applies their commands.
+ * That takes one round trip between zones, where a client of the owner needs two ({@code journal/local-answers.md}).
+ */
+final class WriteForwarder {
+    private static final int MAX_BATCH_BYTES = 128 * 1024;
+
+    /** Ends the writes whose batch or reply was lost. A failed owner or link is noticed much sooner. */
+    private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** After a change of owner, the former owner's refusals and the next commit settle most writes within this time. */
+    private static final long OWNER_CHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    private static final String NO_RESULT = "this node forwarded the request to the owner, and has no result for it";
+
+    private record AwaitedEntry(long index, long epoch, long replyNanos, EntryAnswers answers) {}
+
+    private final ShardContext context;
+    private final int partition;
+    private final RaftReplica raft;
+    private final long incarnation;
+    private final ForwardedRequests requests = new ForwardedRequests();
+
+    /** In the order of their indexes. */
+    private final ArrayDeque<AwaitedEntry> awaitedEntries = new ArrayDeque<>();
+
+    private final ByteWriter batch = new ByteWriter();
+    private int batchNodeId;
+    private long ownerChangeNanos = Long.MIN_VALUE;
+
+    WriteForwarder(ShardContext context, int partition, RaftReplica raft) {
+        this.context = context;
+        this.partition = partition;
+        this.raft = raft;
+        incarnation = raft.getIncarnation();
+    }
+
+    /** Returns false if the client is better served by the owner itself. */
+    boolean tryForwardWrite(FrameType type, Request request, ByteReader body, long nowNanos) {
+        if (requests.getSpan() >= context.config().options().maxPendingRequests()
+                || (batch.isEmpty() && !tryBeginBatch(nowNanos))) {
+            return false;
+        }
+        requests.addRequest(request, nowNanos);
+        int prefixOffset = type.beginFrame(batch);
+        batch.writeVarLong((request.deadlineNanos() - nowNanos) / 1_000_000)
+                .writeBytes(body.getArray(), body.getOffset(), body.getRemaining())
+                .endLengthPrefix(prefixOffset);
+        if (batch.getSize() >= MAX_BATCH_BYTES) {
+            sendBatch();
+        }
+        return true;
+    }
+
+    void receiveLoggedWrites(ByteReader body, long nowNanos) {
+        if (body.readLong() != incarnation) {
+            return;
+        }
+        long epoch = body.readVarLong();
+        long index = body.readVarLong();
+        int commandCount = readIndex(body, EntryProposer.MAX_ENTRY_BYTES);
+        while (!awaitedEntries.isEmpty() && awaitedEntries.getLast().index() >= index) {
+            awaitedEntries.removeLast().answers().abandonRequests(NO_RESULT);
+        }
+        EntryAnswers answers = new EntryAnswers(commandCount);
+        awaitedEntries.add(new AwaitedEntry(index, epoch, nowNanos, answers));
+        while (body.hasRemaining()) {
+            long sequence = body.readLong();
+            answers.setRequest(readIndex(body, commandCount), requests.removeRequest(sequence));
+        }
+    }
+
+    void receiveRefusals(ByteReader body) {
+        if (body.readLong() != incarnation) {
+            return;
+        }
+        ByteReader response = new ByteReader();
+        while (body.hasRemaining()) {
+            int length = body.readInt();
+            FrameType.read(response.wrap(body.getArray(), body.skipBytes(length), length));
+            long sequence = response.readVarLong();
+            ErrorCode code = ErrorCode.fromWireCode(response.readByte());
+            String message = response.readString();
+            Request request = requests.removeRequest(sequence);
+            if (request == null) {
+                continue;
+            }
+            // A client judges a refusal by the schema version of the connection, which must then be the owner's.
+            if (code == ErrorCode.NOT_OWNER || code.dependsOnSchema()) {
+                request.redirect(raft.getOwnerNodeId(), raft.getEpoch());
+            } else {
+                request.refuse(code, message);
+            }
+        }
+    }
+
+    /** Returns the requests that wait for the entry that is applied next, or null if there are none. */
+    @Nullable
+    EntryAnswers takeAnswers(long index, long epoch) {
+        while (!awaitedEntries.isEmpty() && awaitedEntries.getFirst().index() <= index) {
+            AwaitedEntry entry = awaitedEntries.remove();
+            if (entry.index() == index && entry.epoch() == epoch) {
+                return entry.answers();
+            }
+            entry.answers().abandonRequests(NO_RESULT);
+        }
+        return null;
+    }
+
+    void onOwnerChanged(long nowNanos) {
+        sendBatch();
+        ownerChangeNanos = nowNanos;
+    }
+
+    /** Sends the open batch, ends the writes that have timed out, and returns the next deadline. */
+    long poll(long nowNanos) {
+        if (isIdle()) {
+            return Shard.NO_DEADLINE;
+        }
+        sendBatch();
+        long settledNanos = ownerChangeNanos + OWNER_CHANGE_TIMEOUT_NANOS;
+        boolean isSettled = nowNanos >= settledNanos;
+        abandonWrites(Math.max(nowNanos - TIMEOUT_NANOS, isSettled ? ownerChangeNanos : Long.MIN_VALUE));
+        return isSettled ? Shard.NO_DEADLINE : settledNanos;
+    }
+
+    boolean isIdle() {
+        return requests.getSpan() == 0 && awaitedEntries.isEmpty();
+    }
+
+    /** Reports an unknown outcome for the writes that have made no progress since {@code cutoffNanos}. */
+    void abandonWrites(long cutoffNanos) {
+        Request request;
+        while ((request = requests.pollSentBy(cutoffNanos)) != null) {
+            request.refuse(ErrorCode.OUTCOME_UNKNOWN, NO_RESULT);
+        }
+        while (!awaitedEntries.isEmpty() && awaitedEntries.getFirst().replyNanos() <= cutoffNanos) {
+            awaitedEntries.remove().answers().abandonRequests(NO_RESULT);
+        }
+    }
+
+    private boolean tryBeginBatch(long nowNanos) {
+        batchNodeId = raft.getOwnerNodeId();
+        if (!raft.isCurrentFollower(nowNanos) || !context.messenger().isWritable(batchNodeId)) {
+            return false;
+        }
+        batch.writeLong(incarnation).writeVarLong(raft.getEpoch()).writeVarLong(requests.getNextSequence());
+        return true;
+    }
+
+    private void sendBatch() {
+        if (!batch.isEmpty()) {
+            context.messenger()
+                    .beginMessage(PeerMessageType.FORWARDED_WRITES, batchNodeId, partition)
+                    .writeBytes(batch.getArray(), 0, batch.getSize());
+            context.messenger().endMessage();
+            batch.clear();
+        }
+    }
+
+    private static int readIndex(ByteReader body, int limit) {
+        int index = body.readVarInt();
+        if (index >= limit) {
+            throw new MalformedDataException("command index=%d is not below %d".formatted(index, limit));
+        }
+        return index;
+    }
+}
