@@ -218,9 +218,12 @@ final class ConnectionPool {
     }
 
     void updateOwner(PartitionOwner owner) {
-        if (owner.partition() < routes.length - 1
-                && routes[owner.partition()].updateOwner(owner.nodeId(), owner.epoch())) {
-            dispatcher.onOwnerChanged(owner.partition());
+        if (owner.partition() < routes.length - 1) {
+            PartitionRoute route = routes[owner.partition()];
+            Connection forwarder = route.findForwarder();
+            if (route.updateOwner(owner.nodeId(), owner.epoch())) {
+                dispatcher.onOwnerChanged(owner.partition(), forwarder);
+            }
         }
     }
 

@@ -21,6 +21,10 @@ final class Dispatcher {
     private static final Backoff RETRY_BACKOFF = new Backoff(2, 100);
     private static final Backoff OVERLOAD_BACKOFF = new Backoff(20, 500);
     private static final Backoff HEDGE_BACKOFF = new Backoff(8, 200);
+
+    /** Only new reads refill the hedge budget, so a read that has waited through this many back-offs ignores it. */
+    private static final int MAX_HEDGE_DENIAL_COUNT = 8;
+
     private static final int ALL_REPLICAS_MASK = (1 << ClusterLayout.ZONE_COUNT) - 1;
 
     private final EventLoop eventLoop;
@@ -78,8 +82,8 @@ final class Dispatcher {
         PartitionOwner hint = new PartitionOwner(request.partition, response.readVarInt(), response.readVarLong());
         request.pendingMask &= ~(1 << index);
         long nowNanos = System.nanoTime();
-        if (refusal.getCode() == ErrorCode.NOT_OWNER) {
-            pool.getRoute(request.partition).recordRedirect(index, nowNanos);
+        if (request.kind == Request.Kind.WRITE && refusal.isRetryable()) {
+            pool.getRoute(request.partition).recordWriteRefusal(index, nowNanos);
         }
         handleRefusal(request, refusal, nowNanos);
         pool.updateOwner(hint);
@@ -112,11 +116,14 @@ final class Dispatcher {
         });
     }
 
-    /** Sends the partition's writes to its new owner at once: the previous one may never answer. */
-    void onOwnerChanged(int partition) {
+    /** Sends the partition's writes to its new owner at once, as the previous one may never answer. Those that wait at
+     * {@code forwarder} stay there, because it still answers them. */
+    void onOwnerChanged(int partition, @Nullable Connection forwarder) {
         long nowNanos = System.nanoTime();
         table.forEach(request -> {
-            if (request.kind == Request.Kind.WRITE && request.partition == partition) {
+            if (request.kind == Request.Kind.WRITE
+                    && request.partition == partition
+                    && (forwarder == null || request.findPendingIndex(forwarder) == Request.NONE)) {
                 request.retryCount = 0;
                 dispatch(request, nowNanos);
             }
@@ -181,7 +188,8 @@ final class Dispatcher {
     private void dispatchRead(Request<?> request, PartitionRoute route, long nowNanos) {
         int index = route.chooseReadIndex(request.readClass, request.triedMask | request.pendingMask);
         boolean hedging = request.pendingMask != 0;
-        if (index == Request.NONE || (hedging && !hedgeBudget.tryAcquireAttempt())) {
+        boolean needsBudget = hedging && request.retryCount < MAX_HEDGE_DENIAL_COUNT;
+        if (index == Request.NONE || (needsBudget && !hedgeBudget.tryAcquireAttempt())) {
             request.triedMask = request.pendingMask;
             schedule(
                     request,
@@ -252,7 +260,7 @@ final class Dispatcher {
             failRequest(request, refusal);
         } else if (overloaded) {
             schedule(request, nowNanos + OVERLOAD_BACKOFF.computeDelayNanos(request.retryCount++));
-        } else if (canTryAnotherReplica(request) || canTryOwner(request)) {
+        } else if (canTryAnotherReplica(request)) {
             dispatch(request, nowNanos);
         } else {
             schedule(request, nowNanos + RETRY_BACKOFF.computeDelayNanos(request.retryCount++));
@@ -261,11 +269,6 @@ final class Dispatcher {
 
     private boolean canTryAnotherReplica(Request<?> request) {
         return request.kind == Request.Kind.READ && request.pinnedNodeId == NodeAddress.NO_NODE;
-    }
-
-    private boolean canTryOwner(Request<?> request) {
-        return request.kind == Request.Kind.WRITE
-                && pool.getRoute(request.partition).hasUntriedOwner(request);
     }
 
     private <T> void completeRequest(Request<T> request, int index, ByteReader answer) {
@@ -286,7 +289,7 @@ final class Dispatcher {
     }
 
     private VelocityException describeTimeout(Request<?> request) {
-        if (request.lastRefusal != null) {
+        if (request.lastRefusal != null && !request.wasRefusedWith(ErrorCode.NOT_OWNER)) {
             return request.lastRefusal;
         }
         boolean discovery = request.kind == Request.Kind.DISCOVERY;

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Chooses among the replicas of one partition, identified by their index. Confined to the I/O thread. */
 final class PartitionRoute {
@@ -12,6 +13,7 @@ final class PartitionRoute {
     private static final int MIN_POSITION = 2;
     private static final int SECONDARY_KEY = 4;
     private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long FORWARDING_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final int READ_CLASS_COUNT = 8;
     private static final int REPLICA_COUNT = ClusterLayout.ZONE_COUNT;
     private static final long NOT_LAGGING = Long.MIN_VALUE;
@@ -84,14 +86,16 @@ final class PartitionRoute {
     }
 
     /** Sends writes straight to the owner for a while, if the replica at {@code index} is the one that forwards them. */
-    void recordRedirect(int index, long nowNanos) {
+    void recordWriteRefusal(int index, long nowNanos) {
         if (index == localIndex) {
-            forwardingResumeNanos = nowNanos + LAG_PROBE_INTERVAL_NANOS;
+            forwardingResumeNanos = nowNanos + FORWARDING_BACKOFF_NANOS;
         }
     }
 
-    boolean hasUntriedOwner(Request<?> request) {
-        return ownerIndex != Request.NONE && (request.triedMask & 1 << ownerIndex) == 0;
+    /** Returns the connection to this zone's replica, unless that is the owner or is not responding. */
+    @Nullable
+    Connection findForwarder() {
+        return localIndex != ownerIndex && connections[localIndex].isResponsive() ? connections[localIndex] : null;
     }
 
     /**

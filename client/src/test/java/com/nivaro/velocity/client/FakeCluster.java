@@ -63,6 +63,7 @@ final class FakeCluster implements AutoCloseable {
                 nodes.stream().map(FakeNode::getAddress).toList());
         IntStream.range(0, PARTITION_COUNT)
                 .forEach(partition -> owners.put(partition, new PartitionOwner(partition, 1, 1)));
+        getNode(2).redirectsWrites = true;
         nodes.forEach(FakeNode::start);
     }
 

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.LittleEndian;
@@ -26,6 +27,9 @@ import java.util.function.Consumer;
 final class FakeNode {
     volatile int shardCount = 2;
     volatile SchemaDescriptor schema = FakeCluster.SCHEMA;
+
+    /** Whether the node declines to forward writes, as a follower that lags does. */
+    volatile boolean redirectsWrites;
 
     private final FakeCluster cluster;
     private final int nodeId;
@@ -82,6 +86,9 @@ final class FakeNode {
     }
 
     void announceOwner(PartitionOwner owner) {
+        if (owner.nodeId() == nodeId) {
+            redirectsWrites = false;
+        }
         sockets.forEach(socket -> sendFrame(socket, FrameType.OWNER_CHANGED, owner::write));
     }
 
@@ -134,6 +141,8 @@ final class FakeNode {
                             frame.readBytes(frame.getRemaining()));
                     if (type == FrameType.PING) {
                         request.answer(writer -> {});
+                    } else if (redirectsWrites && type.isForwardable()) {
+                        request.refuse(ErrorCode.NOT_OWNER);
                     } else {
                         cluster.handler.accept(request);
                     }

@@ -102,6 +102,7 @@ class LifecycleTest extends FakeClusterFixture {
     void sendsNothingToNodeWithAnotherSchema() {
         client.close();
         cluster.getNode(1).schema = new SchemaDescriptor(1, List.of());
+        cluster.getNode(3).redirectsWrites = true;
         client = cluster.createBuilder().connect();
         assertFailure(startShortAppend(), ErrorCode.NO_QUORUM);
         assertThat(cluster.getWaitingRequestCount()).isZero();

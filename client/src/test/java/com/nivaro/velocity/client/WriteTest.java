@@ -116,6 +116,7 @@ class WriteTest extends FakeClusterFixture {
 
     @Test
     void reportsNoQuorumWhenNothingWasSent() {
+        cluster.getNode(3).redirectsWrites = true;
         cluster.getNode(1).close();
         cluster.handler = request -> request.answer(new ShardStatus(List.of(), Map.of())::write);
         assertThat(client.getStatus().nodes().get(0).reachable()).isFalse();

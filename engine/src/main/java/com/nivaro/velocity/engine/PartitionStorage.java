@@ -15,11 +15,8 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionStorage {
     LogStorage getLog();
 
-    /** Returns false only if no completed checkpoint holds {@code key}. It consults a filter in memory. */
-    boolean mayContainRecord(byte[] key);
-
-    /** Overlaps the cache misses of later calls to {@link #mayContainRecord}. It has no other effect. */
-    default void prefetchRecordFilter(List<byte[]> keys) {}
+    /** Returns false only for the keys that no completed checkpoint holds. It consults a filter in memory. */
+    boolean[] queryRecordFilter(List<byte[]> keys);
 
     /** Reads checkpointed records. The result has the value of each key, or null, in the order of {@code keys}. */
     void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback);

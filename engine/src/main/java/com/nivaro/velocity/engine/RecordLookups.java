@@ -27,7 +27,7 @@ final class RecordLookups {
     private final PartitionStorage storage;
     private final Set<PendingWrite> runningWrites = new LinkedHashSet<>();
     private final List<PendingWrite> latchedWrites = new ArrayList<>();
-    private final List<byte[]> latchedKeys = new ArrayList<>();
+
     private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
 
     /** For each write that reads key state, the number of completed checkpoints when its lookup began. */
@@ -44,9 +44,7 @@ final class RecordLookups {
 
     void addWrite(PendingWrite write) {
         latchedWrites.add(write);
-        for (RecordKey key : write.keys) {
-            latchedKeys.add(key.bytes);
-        }
+
         if (latchedWrites.size() == PREFETCH_COUNT) {
             lookUpLatchedWrites();
         }
@@ -75,7 +73,7 @@ final class RecordLookups {
         }
         PendingWrite write = completed.poll();
         while (write != null && write.prepared.readsKeyState() && !tryRefreshKeyState(write)) {
-            lookUpInMemory(write);
+            lookUpInMemory(List.of(write));
             write = completed.poll();
         }
         return write;
@@ -94,28 +92,37 @@ final class RecordLookups {
     }
 
     private void lookUpLatchedWrites() {
-        state.prefetchRecentRecords(latchedKeys);
-        storage.prefetchRecordFilter(latchedKeys);
-        for (PendingWrite write : latchedWrites) {
-            lookUpInMemory(write);
-        }
+        lookUpInMemory(latchedWrites);
         latchedWrites.clear();
-        latchedKeys.clear();
     }
 
     /**
      * A record that is in no generation now is either in storage or absent: a generation is freed only after its
      * checkpoint is installed, and the latch keeps the record unchanged.
      */
-    private void lookUpInMemory(PendingWrite write) {
+    private void lookUpInMemory(List<PendingWrite> writes) {
+        List<byte[]> keys = new ArrayList<>(writes.size());
+        for (PendingWrite write : writes) {
+            for (RecordKey key : write.keys) {
+                keys.add(key.bytes);
+            }
+        }
+        state.prefetchRecentRecords(keys);
+        boolean[] filterMatches = storage.queryRecordFilter(keys);
+        int keyIndex = 0;
+        for (PendingWrite write : writes) {
+            boolean needsStorage = false;
+            for (int index = 0; index < write.keys.length; index++, keyIndex++) {
+                write.stored[index] = state.findRecentRecord(write.keys[index].bytes);
+                needsStorage |= write.stored[index] == null && filterMatches[keyIndex];
+            }
+            continueLookup(write, needsStorage);
+        }
+    }
+
+    private void continueLookup(PendingWrite write, boolean needsStorage) {
         if (write.prepared.readsKeyState()) {
             checkpointCountByWrite.put(write, state.getCompletedCheckpointCount());
-        }
-        boolean needsStorage = false;
-        for (int index = 0; index < write.keys.length; index++) {
-            byte[] key = write.keys[index].bytes;
-            write.stored[index] = state.findRecentRecord(key);
-            needsStorage |= write.stored[index] == null && storage.mayContainRecord(key);
         }
         if (!needsStorage) {
             completed.add(write);

@@ -30,7 +30,7 @@ final class Replica implements RaftHost, AutoCloseable {
     private final SourceProofResponder sourceProofResponder;
     private final DeltaAcknowledger deltaAcknowledger;
     private final DeltaBatchRouter deltaBatchRouter;
-    private final WriteAdmission writes;
+    private final WriteAdmission writeAdmission;
     private final WriteForwarder forwarder;
     private final ForwardedWriteReceiver forwardedWriteReceiver;
     private final OutboxAge outboxAge;
@@ -61,9 +61,10 @@ final class Replica implements RaftHost, AutoCloseable {
                 context.config().raftOptions(),
                 context.random().nextLong(),
                 nowNanos);
-        writes = new WriteAdmission(context, this, raft);
+        writeAdmission = new WriteAdmission(context, this, raft);
         forwarder = new WriteForwarder(context, partition, raft);
-        forwardedWriteReceiver = new ForwardedWriteReceiver(context.messenger(), partition, raft, writes::admitWrite);
+        forwardedWriteReceiver =
+                new ForwardedWriteReceiver(context.messenger(), partition, raft, writeAdmission::admitWrite);
         sourceProofResponder = new SourceProofResponder(context, partition, raft);
         deltaAcknowledger = new DeltaAcknowledger(context, partition, nowNanos);
         deltaBatchRouter = new DeltaBatchRouter(context, partition, raft, deltaAcknowledger);
@@ -110,12 +111,12 @@ final class Replica implements RaftHost, AutoCloseable {
 
     void receiveWrite(FrameType type, Request request, ByteReader body, long nowNanos) {
         if (raft.isOwner() || !type.isForwardable() || !forwarder.tryForwardWrite(type, request, body, nowNanos)) {
-            writes.admitWrite(type, request, body);
+            writeAdmission.admitWrite(type, request, body);
         }
     }
 
     void receiveDeltaBatch(int fromNodeId, boolean relayed, ByteReader batch, long nowNanos) {
-        DeltaReceiver receiver = owner != null && raft.canPropose() && writes.findLogOverload() == null
+        DeltaReceiver receiver = owner != null && raft.canPropose() && writeAdmission.findLogOverload() == null
                 ? owner.getDeltaReceiver()
                 : null;
         deltaBatchRouter.routeBatch(fromNodeId, relayed, batch, state, receiver, nowNanos);
@@ -144,7 +145,7 @@ final class Replica implements RaftHost, AutoCloseable {
             owner = new Owner(context, raft, state, storage, checkpointer, nowNanos);
         }
         if (owner != null) {
-            writes.resumeDeferredWrites(owner);
+            writeAdmission.resumeDeferredWrites(owner);
             deadline = Math.min(deadline, owner.poll(nowNanos));
         }
         deadline = Math.min(deadline, deltaAcknowledger.poll(state, raft.getOwnerNodeId(), nowNanos));
@@ -182,7 +183,7 @@ final class Replica implements RaftHost, AutoCloseable {
                 ErrorCode.WRONG_SHARD, "partition=%d has moved to another node".formatted(partition));
         onOwnerChanged(NodeAddress.NO_NODE, raft.getEpoch());
         forwardedWriteReceiver.sendReplies();
-        forwarder.abandonWrites(Long.MAX_VALUE);
+        forwarder.abandonWrites();
         reads.close(reason);
         checkpointer.refuseWaiters(reason);
         backupRecorder.abortRecording("it has moved to another node");
@@ -203,7 +204,7 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     ShardStatus.Replica getStatus(long nowNanos) {
-        String overload = raft.isOwner() ? writes.findWriteOverload() : null;
+        String overload = raft.isOwner() ? writeAdmission.findWriteOverload() : null;
         String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
         return new ShardStatus.Replica(
                 partition,
@@ -283,7 +284,7 @@ final class Replica implements RaftHost, AutoCloseable {
             owner.abortWrites(redirection);
             owner = null;
         }
-        writes.redirectDeferredWrites(ownerNodeId, epoch);
+        writeAdmission.redirectDeferredWrites(ownerNodeId, epoch);
         forwarder.onOwnerChanged(context.host().getMonotonicNanos());
     }
 

@@ -169,7 +169,7 @@ public final class Shard implements AutoCloseable {
             case FORWARDED_WRITES ->
                 replica.getForwardedWriteReceiver().receiveWrites(fromNodeId, frame, getInputNanos());
             case LOGGED_WRITES -> replica.getForwarder().receiveLoggedWrites(frame, getInputNanos());
-            case REFUSED_WRITES -> replica.getForwarder().receiveRefusals(frame);
+            case REFUSED_WRITES -> replica.getForwarder().receiveRefusals(frame, replica.getState());
             case SOURCE_PROOF_REQUEST -> replica.getSourceProofResponder().receiveRequest(fromNodeId, frame);
             case SOURCE_PROOF ->
                 context.sourceProofRounds()

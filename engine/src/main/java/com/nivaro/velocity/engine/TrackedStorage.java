@@ -29,13 +29,8 @@ final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
-    public boolean mayContainRecord(byte[] key) {
-        return storage.mayContainRecord(key);
-    }
-
-    @Override
-    public void prefetchRecordFilter(List<byte[]> keys) {
-        storage.prefetchRecordFilter(keys);
+    public boolean[] queryRecordFilter(List<byte[]> keys) {
+        return storage.queryRecordFilter(keys);
     }
 
     @Override

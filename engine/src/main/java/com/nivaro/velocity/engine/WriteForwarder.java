@@ -1,10 +1,13 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
@@ -20,7 +23,7 @@ final class WriteForwarder {
     /** Ends the writes whose batch or reply was lost. A failed owner or link is noticed much sooner. */
     private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** After a change of owner, the former owner's refusals and the next commit settle most writes within this time. */
+    /** After a change of owner, the former owner's last replies arrive within this time unless it has failed. */
     private static final long OWNER_CHANGE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final String NO_RESULT = "this node forwarded the request to the owner, and has no result for it";
@@ -70,19 +73,23 @@ final class WriteForwarder {
         }
         long epoch = body.readVarLong();
         long index = body.readVarLong();
-        int commandCount = readIndex(body, EntryProposer.MAX_ENTRY_BYTES);
-        while (!awaitedEntries.isEmpty() && awaitedEntries.getLast().index() >= index) {
-            awaitedEntries.removeLast().answers().abandonRequests(NO_RESULT);
-        }
-        EntryAnswers answers = new EntryAnswers(commandCount);
-        awaitedEntries.add(new AwaitedEntry(index, epoch, nowNanos, answers));
+        int commandCount = readBoundedInt(body, EntryProposer.MAX_ENTRY_BYTES);
+        EntryAnswers answers = null;
         while (body.hasRemaining()) {
             long sequence = body.readLong();
-            answers.setRequest(readIndex(body, commandCount), requests.removeRequest(sequence));
+            int commandIndex = readBoundedInt(body, commandCount);
+            Request request = requests.removeRequest(sequence);
+            if (request != null) {
+                if (answers == null) {
+                    answers = new EntryAnswers(commandCount);
+                    addAwaitedEntry(new AwaitedEntry(index, epoch, nowNanos, answers));
+                }
+                answers.setRequest(commandIndex, request);
+            }
         }
     }
 
-    void receiveRefusals(ByteReader body) {
+    void receiveRefusals(ByteReader body, PartitionState state) {
         if (body.readLong() != incarnation) {
             return;
         }
@@ -97,11 +104,11 @@ final class WriteForwarder {
             if (request == null) {
                 continue;
             }
-            // A client judges a refusal by the schema version of the connection, which must then be the owner's.
-            if (code == ErrorCode.NOT_OWNER || code.dependsOnSchema()) {
+            if (code == ErrorCode.NOT_OWNER) {
                 request.redirect(raft.getOwnerNodeId(), raft.getEpoch());
             } else {
-                request.refuse(code, message);
+                // This shard may know a schema version that the owner's did not.
+                request.refuse(context.schemas().translateRefusal(state, new VelocityException(code, message)));
             }
         }
     }
@@ -130,25 +137,53 @@ final class WriteForwarder {
             return Shard.NO_DEADLINE;
         }
         sendBatch();
-        long settledNanos = ownerChangeNanos + OWNER_CHANGE_TIMEOUT_NANOS;
-        boolean isSettled = nowNanos >= settledNanos;
-        abandonWrites(Math.max(nowNanos - TIMEOUT_NANOS, isSettled ? ownerChangeNanos : Long.MIN_VALUE));
-        return isSettled ? Shard.NO_DEADLINE : settledNanos;
+        long ownerChangeDeadlineNanos = ownerChangeNanos + OWNER_CHANGE_TIMEOUT_NANOS;
+        long timeoutCutoffNanos = nowNanos - TIMEOUT_NANOS;
+        if (nowNanos < ownerChangeDeadlineNanos) {
+            return ownerChangeDeadlineNanos;
+        }
+        long cutoffNanos = Math.max(timeoutCutoffNanos, ownerChangeNanos);
+        abandonRequests(cutoffNanos);
+        // A new owner commits or replaces the entries of earlier epochs, which settles their writes.
+        abandonEntries(raft.getOwnerNodeId() == NodeAddress.NO_NODE ? cutoffNanos : timeoutCutoffNanos);
+        return Shard.NO_DEADLINE;
     }
 
     boolean isIdle() {
         return requests.getSpan() == 0 && awaitedEntries.isEmpty();
     }
 
-    /** Reports an unknown outcome for the writes that have made no progress since {@code cutoffNanos}. */
-    void abandonWrites(long cutoffNanos) {
+    /** Reports an unknown outcome for every write. */
+    void abandonWrites() {
+        abandonRequests(Long.MAX_VALUE);
+        abandonEntries(Long.MAX_VALUE);
+    }
+
+    private void addAwaitedEntry(AwaitedEntry entry) {
+        while (!awaitedEntries.isEmpty() && awaitedEntries.getLast().index() >= entry.index()) {
+            awaitedEntries.removeLast().answers().abandonRequests(NO_RESULT);
+        }
+        awaitedEntries.add(entry);
+    }
+
+    private void abandonRequests(long cutoffNanos) {
         Request request;
         while ((request = requests.pollSentBy(cutoffNanos)) != null) {
             request.refuse(ErrorCode.OUTCOME_UNKNOWN, NO_RESULT);
         }
-        while (!awaitedEntries.isEmpty() && awaitedEntries.getFirst().replyNanos() <= cutoffNanos) {
+    }
+
+    private void abandonEntries(long cutoffNanos) {
+        AwaitedEntry entry;
+        while ((entry = awaitedEntries.peek()) != null && (entry.replyNanos() <= cutoffNanos || isSuperseded(entry))) {
             awaitedEntries.remove().answers().abandonRequests(NO_RESULT);
         }
+    }
+
+    private boolean isSuperseded(AwaitedEntry entry) {
+        return entry.index() <= raft.getAppliedIndex()
+                || (entry.epoch() < raft.getEpoch()
+                        && entry.epoch() < raft.getAppliedPoint().epoch());
     }
 
     private boolean tryBeginBatch(long nowNanos) {
@@ -170,11 +205,11 @@ final class WriteForwarder {
         }
     }
 
-    private static int readIndex(ByteReader body, int limit) {
-        int index = body.readVarInt();
-        if (index >= limit) {
-            throw new MalformedDataException("command index=%d is not below %d".formatted(index, limit));
+    private static int readBoundedInt(ByteReader body, int limit) {
+        int value = body.readVarInt();
+        if (value >= limit) {
+            throw new MalformedDataException("value=%d is not below limit=%d".formatted(value, limit));
         }
-        return index;
+        return value;
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * command or a single window input.
  */
 final class EntryApplier {
-    private static final int GROUP_SIZE = 128;
+    private static final int GROUP_SIZE = WindowStore.MAX_PREFETCH_COUNT;
 
     private final PartitionComponents components;
     private final PartitionWindows windows;

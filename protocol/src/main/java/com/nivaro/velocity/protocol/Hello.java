@@ -4,6 +4,9 @@ package com.nivaro.velocity.protocol;
 public record Hello(Role role, int shardIndex) {
     public static final int PROTOCOL_VERSION = 1;
 
+    /** Messages between nodes change without affecting clients. */
+    private static final int PEER_PROTOCOL_VERSION = 2;
+
     private static final int MAGIC = 0x594C4556;
 
     /** What the connection carries after this frame. */
@@ -20,6 +23,10 @@ public record Hello(Role role, int shardIndex) {
         Role(char code) {
             this.code = code;
         }
+
+        private int getVersion() {
+            return this == PEER ? PEER_PROTOCOL_VERSION : PROTOCOL_VERSION;
+        }
     }
 
     /** Reads a frame's body, and throws {@link VelocityException} if the sender has another protocol version. */
@@ -28,13 +35,15 @@ public record Hello(Role role, int shardIndex) {
             throw new MalformedDataException("the first frame does not belong to the Velocity protocol");
         }
         int version = reader.readVarInt();
-        if (version != PROTOCOL_VERSION) {
+        int roleCode = reader.readByte();
+        int expectedVersion = (roleCode == Role.PEER.code ? Role.PEER : Role.CLIENT).getVersion();
+        if (version != expectedVersion) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
                     "protocol version %d is not supported; this node speaks version %d"
-                            .formatted(version, PROTOCOL_VERSION));
+                            .formatted(version, expectedVersion));
         }
-        int roleCode = reader.readByte();
+
         for (Role role : Role.values()) {
             if (role.code == roleCode) {
                 return new Hello(role, reader.readVarInt());
@@ -45,7 +54,7 @@ public record Hello(Role role, int shardIndex) {
 
     public void write(ByteWriter writer) {
         writer.writeInt(MAGIC)
-                .writeVarLong(PROTOCOL_VERSION)
+                .writeVarLong(role.getVersion())
                 .writeByte(role.code)
                 .writeVarLong(shardIndex);
     }

@@ -151,13 +151,13 @@ final class FollowerProgress {
      * Sends at most one message, and returns when the next is due.
      *
      * @param flags of {@link Append}; if any is set, a message is sent even without entries
-     * @param isQuorum whether the follower may commit what it has synced, up to {@code durableIndex}
+     * @param isQuorumWithOwner whether the follower may commit what it has synced, up to {@code durableIndex}
      */
-    long sendAppend(int flags, long durableIndex, boolean isQuorum) {
+    long sendAppend(int flags, long durableIndex, boolean isQuorumWithOwner) {
         long nowNanos = context.nowNanos;
         EntryBatch batch = takeBatch();
-        boolean enablesCommit =
-                isQuorum && Math.min(durableIndex, nextIndex - 1) > Math.max(sentDurableIndex, sentCommitIndex);
+        boolean enablesCommit = isQuorumWithOwner
+                && Math.min(durableIndex, nextIndex - 1) > Math.max(sentDurableIndex, sentCommitIndex);
         if (batch == null
                 && flags == 0
                 && !enablesCommit
@@ -174,7 +174,7 @@ final class FollowerProgress {
                 nodeId,
                 new Append(
                         context.getEpoch(),
-                        flags | (isQuorum ? Append.QUORUM : 0),
+                        flags | (isQuorumWithOwner ? Append.QUORUM : 0),
                         session,
                         log.getCommitIndex(),
                         durableIndex,

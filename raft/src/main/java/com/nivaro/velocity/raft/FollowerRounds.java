@@ -66,7 +66,7 @@ final class FollowerRounds {
         return urgentRound > sentRound && provenRound > sentRound;
     }
 
-    /** Returns the round for a message that carries the current commit index. */
+    /** Returns the round for a message that carries the current read index. */
     long takeProvenRound() {
         sentRound = provenRound;
         return provenRound;

@@ -111,8 +111,8 @@ final class OwnerRole {
             }
         }
         int flags = context.rounds.startDueRound(context.nowNanos) ? Append.URGENT : 0;
-        boolean followersCommit = isConfigurationCommitted() && !configuration.isJoint();
-        if (followersCommit) {
+        boolean canFollowersCommit = isConfigurationCommitted() && !configuration.isJoint();
+        if (canFollowersCommit) {
             announcedIndex = log.getDurableIndex();
             context.rounds.setAnnouncedIndex(announcedIndex);
         }
@@ -120,9 +120,10 @@ final class OwnerRole {
         long deadlineNanos = Long.MAX_VALUE;
         for (FollowerProgress follower : followers) {
             int campaignFlag = handover.takeCampaignSignal(follower) ? Append.CAMPAIGN : 0;
-            boolean isQuorum = followersCommit && configuration.isCommitQuorum(ownMask | follower.getMask());
-            deadlineNanos =
-                    Math.min(deadlineNanos, follower.sendAppend(flags | campaignFlag, announcedIndex, isQuorum));
+            boolean isQuorumWithOwner =
+                    canFollowersCommit && configuration.isCommitQuorum(ownMask | follower.getMask());
+            deadlineNanos = Math.min(
+                    deadlineNanos, follower.sendAppend(flags | campaignFlag, announcedIndex, isQuorumWithOwner));
         }
         if (configuration.isMajority(ownMask)) {
             provenRound = context.rounds.getStartedRound();

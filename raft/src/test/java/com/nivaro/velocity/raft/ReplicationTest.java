@@ -129,7 +129,8 @@ class ReplicationTest {
         TestGroup group = TestGroup.startGroup();
         ByteWriter writer = new ByteWriter();
         LogEntry entry = new LogEntry(1, 9, new byte[] {EntryType.COMMANDS, 7});
-        new Message.Append(9, 0, 1, 0, 1, 0, 1, 5, 1, new EntryBatch(LogPosition.START, List.of(entry))).write(writer);
+        new Message.Append(9, 0, 1, 0, 0, 1, 0, 1, 5, 1, new EntryBatch(LogPosition.START, List.of(entry)))
+                .write(writer);
         for (int length = 0; length < writer.getSize(); length++) {
             ByteReader truncated = new ByteReader(writer.getArray(), 0, length);
             assertThatThrownBy(() -> group.getReplica(2).receiveMessage(3, truncated, group.nowNanos))

@@ -27,6 +27,7 @@ final class TestGroup {
     long highestOwnedEpoch;
 
     private final List<Envelope> messages = new ArrayList<>();
+    private final List<Envelope> lostMessages = new ArrayList<>();
 
     TestGroup(RaftOptions options, String... zones) {
         this.options = options;
@@ -114,8 +115,13 @@ final class TestGroup {
     }
 
     void send(int fromNodeId, int toNodeId, byte[] body) {
-        if (!isLinkCut.test(fromNodeId, toNodeId)) {
-            messages.add(new Envelope(fromNodeId, toNodeId, body));
-        }
+        (isLinkCut.test(fromNodeId, toNodeId) ? lostMessages : messages).add(new Envelope(fromNodeId, toNodeId, body));
+    }
+
+    /** Delivers in the next step what cut links have kept from {@code toNodeId}. */
+    void deliverLostMessages(int toNodeId) {
+        lostMessages.stream()
+                .filter(envelope -> envelope.toNodeId() == toNodeId)
+                .forEach(messages::add);
     }
 }

@@ -258,7 +258,7 @@ public final class Node implements AutoCloseable {
         long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
         while (requestHandover(deadlineNanos)) {
             if (System.nanoTime() >= deadlineNanos) {
-                LOGGER.warn("node {} stops before another node has taken over its partitions", config.nodeId());
+                LOGGER.warn("node {} stops while it still owns partitions or awaits forwarded writes", config.nodeId());
                 return;
             }
             LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
@@ -266,7 +266,7 @@ public final class Node implements AutoCloseable {
         LockSupport.parkNanos(REDIRECT_PERIOD.toNanos());
     }
 
-    /** Returns whether a shard still owns a partition, or has not answered by the deadline. */
+    /** Returns whether writes still depend on a shard, or it has not answered by the deadline. */
     private boolean requestHandover(long deadlineNanos) {
         List<CompletableFuture<Boolean>> answers =
                 shards.stream().map(ShardThread::handOverPartitions).toList();

@@ -73,6 +73,12 @@ public final class BenchmarkCommand implements Callable<Integer> {
     @Option(names = "--poll-idle-cpus", description = "Keep idle CPUs from halting.")
     private boolean pollsIdleCpus;
 
+    @Option(names = "--zone-down", description = "Kill the nodes of the last zone when the warm-up starts.")
+    private boolean killsZone;
+
+    @Option(names = "--time-restart", description = "After the traffic, kill all nodes and time their restart.")
+    private boolean timesRestart;
+
     @Option(names = "--data-directory", paramLabel = "D", description = "Holds the nodes' files (default: clusters/).")
     private @Nullable Path dataDirectory;
 
@@ -95,6 +101,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
             System.out.println(setup);
             for (Workload workload : workloads) {
                 results.add(runWorkload(cluster, workload, toolCpus.senders()));
+            }
+            if (timesRestart) {
+                timeRestart(cluster);
             }
         }
         System.out.printf("%n%s%n", setup);
@@ -127,21 +136,36 @@ public final class BenchmarkCommand implements Callable<Integer> {
                         pollsIdleCpus ? ", idle polling" : "");
     }
 
-    private static Result runWorkload(LocalCluster cluster, Workload workload, CpuSet senderCpus)
-            throws InterruptedException {
+    private Result runWorkload(LocalCluster cluster, Workload workload, CpuSet senderCpus) throws InterruptedException {
         System.out.printf("%nOffering %.0f authorizations/s%n", workload.rate());
         ResourceMonitor monitor = new ResourceMonitor(cluster, workload.rate());
         LoadOptions options = cluster.createLoadOptions(System.out).withSenderCpus(senderCpus);
         try (LoadRun run = LoadRun.start(workload, options)) {
+            cluster.getNodes().stream()
+                    .filter(node ->
+                            killsZone && node.zone().equals(cluster.getZones().getLast()))
+                    .forEach(node -> cluster.killNode(node.id()));
             run.awaitMeasurementStart();
             monitor.recordSamples(workload.duration());
             run.awaitTrafficEnd();
-            // Reports a node that crashed, with its log, before the directory is deleted.
-            cluster.waitUntilServing();
+            if (!killsZone) {
+                // Reports a node that crashed, with its log, before the directory is deleted.
+                cluster.waitUntilServing();
+            }
             LoadReport report = run.awaitReport();
             System.out.printf("%n%s%n%s", monitor.formatSamples(), report.toTable());
             return new Result(report, monitor.getMicrosPerAuthorization());
         }
+    }
+
+    private static void timeRestart(LocalCluster cluster) {
+        cluster.killAllNodes();
+        long startNanos = System.nanoTime();
+        cluster.getNodes().forEach(node -> cluster.startNode(node.id()));
+        cluster.waitUntilServing();
+        System.out.printf(
+                "Restart      all nodes serve after %s s%n",
+                TextTable.formatDecimal((System.nanoTime() - startNanos) / 1e9));
     }
 
     private static void printSummary(List<Result> results) {

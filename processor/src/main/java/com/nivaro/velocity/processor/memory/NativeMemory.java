@@ -1,7 +1,6 @@
 package com.nivaro.velocity.processor.memory;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.util.ArrayDeque;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
@@ -15,8 +14,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class NativeMemory {
     public static final int HUGE_PAGE_BYTES = 2 << 20;
-
-    private static final int BASE_PAGE_BYTES = 4096;
 
     /** The freed huge pages that {@link #refillReserve} leaves above its target. */
     private static final long MAX_SURPLUS_BYTES = 512L << 20;
@@ -41,7 +38,9 @@ public final class NativeMemory {
 
     /** As {@link #allocate}, filled with zeros. */
     public static MemorySegment allocateZeroed(long byteCount) {
-        return allocate(byteCount).fill((byte) 0);
+        MemorySegment block = allocate(byteCount);
+        SystemAllocator.zeroBlock(block.address(), byteCount);
+        return block;
     }
 
     /** Releases a whole block that {@link #allocate} returned. Must be called exactly once per block. */
@@ -79,10 +78,7 @@ public final class NativeMemory {
         }
         while (getReserveBytes() < targetBytes) {
             MemorySegment page = allocateFromSystem(HUGE_PAGE_BYTES);
-            // The kernel may have fallen back to base pages.
-            for (int offset = 0; offset < HUGE_PAGE_BYTES; offset += BASE_PAGE_BYTES) {
-                page.set(ValueLayout.JAVA_BYTE, offset, (byte) 0);
-            }
+            SystemAllocator.zeroBlock(page.address(), HUGE_PAGE_BYTES);
             returnToReserve(page);
         }
     }

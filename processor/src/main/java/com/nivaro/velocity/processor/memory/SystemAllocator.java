@@ -23,6 +23,8 @@ final class SystemAllocator {
     private static final MethodHandle MMAP = linkFunction(
             "mmap", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MUNMAP = linkFunction("munmap", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG));
+    private static final MethodHandle MEMSET =
+            linkFunction("memset", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_INT, JAVA_LONG));
     private static final MethodHandle MADVISE =
             linkFunction("madvise", FunctionDescriptor.ofVoid(JAVA_LONG, JAVA_LONG, JAVA_INT));
 
@@ -54,6 +56,15 @@ final class SystemAllocator {
             }
         } catch (Throwable cause) {
             throw new IllegalStateException("freeing failed for byteCount=" + byteCount, cause);
+        }
+    }
+
+    /** A page fault in Java code would hold up a safepoint, and with it every shard. One in a native call does not. */
+    static void zeroBlock(long address, long byteCount) {
+        try {
+            MEMSET.invokeExact(address, 0, byteCount);
+        } catch (Throwable cause) {
+            throw new IllegalStateException("zeroing failed for byteCount=" + byteCount, cause);
         }
     }
 

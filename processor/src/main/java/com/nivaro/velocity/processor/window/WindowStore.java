@@ -14,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Columns are numbered across all windows in their order. A totals array holds a 128-bit (low, high) pair per
  * column. {@code logTime} never decreases between calls, and times are within 2^47 ms (4,400 years) of 0.
  *
- * <p>For a batch of 16 to 64 keys, call {@link #prefetch} for all, then {@link #add} or {@link #read} for each.
- * Prefetching is optional and affects no result.
+ * <p>For a batch of up to {@link #MAX_PREFETCH_COUNT} keys, call {@link #prefetch} for all, then {@link #add} or {@link
+ * #read} for each. Prefetching is optional and affects no result.
  */
 public final class WindowStore implements AutoCloseable {
-    private static final int MAX_PREFETCH_COUNT = 64;
+    public static final int MAX_PREFETCH_COUNT = 128;
 
     private final Hasher64 hasher;
     private final int columnCount;
@@ -28,6 +28,10 @@ public final class WindowStore implements AutoCloseable {
     private WindowTable[] tables;
     private AggregateTable[] otherTables;
     private int prefetchCount;
+
+    /** Whether an add of this batch has asked for totals, which predicts that one of the next batch will. */
+    private boolean addsNeedTotals;
+
     private boolean isClosed;
 
     public WindowStore(List<WindowSpec> windows, long hashSeed) {
@@ -90,7 +94,8 @@ public final class WindowStore implements AutoCloseable {
         if (eventTime > Descriptor.MAX_TIME) {
             throw new IllegalStateException("eventTime=%d exceeds %d".formatted(eventTime, Descriptor.MAX_TIME));
         }
-        beginAccess(totals != null, logTime);
+        addsNeedTotals |= totals != null;
+        beginAccess(addsNeedTotals, logTime);
         if (totals != null) {
             Arrays.fill(totals, 0, 2 * columnCount, 0);
         }
@@ -161,7 +166,6 @@ public final class WindowStore implements AutoCloseable {
         }
     }
 
-    /** The first access predicts the rest of its batch: an owner asks for totals and a follower does not. */
     private void beginAccess(boolean includesSum, long asOf) {
         requireOpen();
         if (prefetchCount > 0) {
@@ -185,6 +189,7 @@ public final class WindowStore implements AutoCloseable {
             prefetcher.drainQueue();
         }
         prefetchCount = 0;
+        addsNeedTotals = false;
     }
 
     /** Access to freed memory would crash the process instead of throwing. */

@@ -57,13 +57,8 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
-    public boolean mayContainRecord(byte[] key) {
-        return stored.store().mayContain(key);
-    }
-
-    @Override
-    public void prefetchRecordFilter(List<byte[]> keys) {
-        stored.store().prefetchFilter(keys);
+    public boolean[] queryRecordFilter(List<byte[]> keys) {
+        return stored.store().queryFilter(keys);
     }
 
     @Override

@@ -89,8 +89,13 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
-    public boolean mayContainRecord(byte[] key) {
-        return files.checkpoint.records().containsKey(ByteBuffer.wrap(key)) || random.nextInt(4) == 0;
+    public boolean[] queryRecordFilter(List<byte[]> keys) {
+        boolean[] matches = new boolean[keys.size()];
+        for (int index = 0; index < matches.length; index++) {
+            matches[index] =
+                    files.checkpoint.records().containsKey(ByteBuffer.wrap(keys.get(index))) || random.nextInt(4) == 0;
+        }
+        return matches;
     }
 
     @Override

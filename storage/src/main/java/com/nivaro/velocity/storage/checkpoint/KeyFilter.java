@@ -66,24 +66,27 @@ final class KeyFilter implements AutoCloseable {
         }
     }
 
-    /** Overlaps the cache misses of later calls to {@link #mayContain}. */
-    void prefetchHashes(long[] hashes) {
+    /** Returns for each key whether it may have been added. The first pass only overlaps the cache misses. */
+    boolean[] queryKeys(List<byte[]> keys) {
+        long[] hashes = new long[keys.size()];
+        for (int i = 0; i < hashes.length; i++) {
+            hashes[i] = hashKey(keys.get(i));
+        }
+        BloomFilter[] stages = filters;
         long sink = 0;
-        for (BloomFilter filter : filters) {
+        for (BloomFilter filter : stages) {
             for (long hash : hashes) {
                 sink += filter.loadLine(hash);
             }
         }
         prefetchSink = sink;
-    }
-
-    boolean mayContain(long hash) {
-        for (BloomFilter filter : filters) {
-            if (filter.mayContain(hash)) {
-                return true;
+        boolean[] matches = new boolean[hashes.length];
+        for (BloomFilter filter : stages) {
+            for (int i = 0; i < hashes.length; i++) {
+                matches[i] |= filter.mayContain(hashes[i]);
             }
         }
-        return false;
+        return matches;
     }
 
     /**

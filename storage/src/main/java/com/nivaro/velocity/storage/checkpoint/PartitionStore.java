@@ -14,6 +14,7 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
@@ -114,31 +115,22 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /**
-     * Returns false only if no checkpoint has stored {@code key}; about 0.1% of absent keys return true. Does not block
-     * or read the disk, so a shard thread may call it.
+     * Returns false only for keys that no checkpoint has stored; about 0.1% of absent keys get true. Does not block or
+     * read the disk, so a shard thread may call it.
      */
-    public boolean mayContain(byte[] key) {
-        if (!storeLock.readLock().tryLock()) {
-            return true;
-        }
-        try {
-            return store == null || store.mayContain(key);
-        } finally {
-            storeLock.readLock().unlock();
-        }
-    }
-
-    /** Overlaps the cache misses of later calls to {@link #mayContain}. Does not block. */
-    public void prefetchFilter(List<byte[]> keys) {
+    public boolean[] queryFilter(List<byte[]> keys) {
         if (storeLock.readLock().tryLock()) {
             try {
                 if (store != null) {
-                    store.prefetchFilter(keys);
+                    return store.queryFilter(keys);
                 }
             } finally {
                 storeLock.readLock().unlock();
             }
         }
+        boolean[] matches = new boolean[keys.size()];
+        Arrays.fill(matches, true);
+        return matches;
     }
 
     /** Returns the value of each key, or null where it is absent. Never waits for a checkpoint or a transfer. */

@@ -13,8 +13,7 @@ import org.rocksdb.SstFileWriter;
 
 /** Writes records, in the order of their keys, to a file for {@link RecordDatabase#ingestFile}. */
 final class RecordFileWriter implements AutoCloseable {
-    private final EnvOptions environmentOptions =
-            new EnvOptions().setBytesPerSync(RocksResources.BYTES_PER_SYNC).setAllowFallocate(false);
+    private final EnvOptions environmentOptions;
     private final SstFileWriter writer;
     private final RecordExpiry expiry;
     private final Pacer pacer;
@@ -22,6 +21,11 @@ final class RecordFileWriter implements AutoCloseable {
     private long purgeTime = RecordExpiry.NEVER;
 
     RecordFileWriter(Options options, RecordExpiry expiry, Pacer pacer) {
+        environmentOptions = new EnvOptions()
+                .setBytesPerSync(options.bytesPerSync())
+                .setAllowFallocate(false)
+                .setUseDirectWrites(options.useDirectIoForFlushAndCompaction())
+                .setWritableFileMaxBufferSize(options.writableFileMaxBufferSize());
         writer = new SstFileWriter(environmentOptions, options);
         this.expiry = expiry;
         this.pacer = pacer;

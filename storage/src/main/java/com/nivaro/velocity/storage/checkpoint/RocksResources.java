@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.util.Objects;
@@ -24,8 +25,6 @@ import org.rocksdb.SstFileManager;
 
 /** The RocksDB configuration, block cache and rate limiter of a node. {@code journal/record-store.md} has the reasons. */
 final class RocksResources implements AutoCloseable {
-    /** RocksDB checks this threshold after each 1 MiB buffer, so half a step makes it sync every step. */
-    static final int BYTES_PER_SYNC = Pacer.STEP_BYTES / 2;
 
     /** The number of sorted runs that one compaction merges. */
     private static final int MERGE_WIDTH = 10;
@@ -37,7 +36,7 @@ final class RocksResources implements AutoCloseable {
     private static final int MAX_SORTED_RUN_COUNT = 60;
 
     private static final int RATE_LIMITER_REFILL_MICROS = 4_000;
-    private static final long COMPACTION_READ_BYTES = 256 << 10;
+
     private static final int NEVER = 1 << 30;
 
     private final Cache blockCache;
@@ -80,9 +79,10 @@ final class RocksResources implements AutoCloseable {
                 // Through the page cache, compaction delays the WAL's fsync by tens of milliseconds.
                 .setUseDirectReads(usesDirectIo)
                 .setUseDirectIoForFlushAndCompaction(usesDirectIo)
-                .setCompactionReadaheadSize(COMPACTION_READ_BYTES)
+                .setCompactionReadaheadSize(DirectFiles.BACKGROUND_REQUEST_BYTES)
+                .setWritableFileMaxBufferSize(DirectFiles.BACKGROUND_REQUEST_BYTES)
                 .setSstFileManager(fileManager)
-                .setBytesPerSync(BYTES_PER_SYNC)
+                .setBytesPerSync(Pacer.STEP_BYTES)
                 .setStrictBytesPerSync(true)
                 // The memtable and the WAL stay empty; these settings keep them from reserving space.
                 .setWriteBufferSize(1 << 20)

@@ -62,25 +62,15 @@ final class StoreDirectory implements AutoCloseable {
         return database;
     }
 
-    boolean mayContain(byte[] key) {
-        return keyFilter.mayContain(KeyFilter.hashKey(key));
-    }
-
-    /** Returns the filter's hash of each key. */
-    long[] prefetchFilter(List<byte[]> keys) {
-        long[] hashes = new long[keys.size()];
-        for (int i = 0; i < hashes.length; i++) {
-            hashes[i] = KeyFilter.hashKey(keys.get(i));
-        }
-        keyFilter.prefetchHashes(hashes);
-        return hashes;
+    boolean[] queryFilter(List<byte[]> keys) {
+        return keyFilter.queryKeys(keys);
     }
 
     List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
-        long[] hashes = prefetchFilter(keys);
-        List<byte @Nullable []> values = new ArrayList<>(hashes.length);
-        for (int i = 0; i < hashes.length; i++) {
-            values.add(keyFilter.mayContain(hashes[i]) ? database.readRecord(keys.get(i)) : null);
+        boolean[] matches = queryFilter(keys);
+        List<byte @Nullable []> values = new ArrayList<>(matches.length);
+        for (int i = 0; i < matches.length; i++) {
+            values.add(matches[i] ? database.readRecord(keys.get(i)) : null);
         }
         return values;
     }

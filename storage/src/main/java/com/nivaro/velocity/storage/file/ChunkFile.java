@@ -3,14 +3,15 @@ package com.nivaro.velocity.storage.file;
 import com.nivaro.velocity.protocol.LittleEndian;
 import java.io.BufferedInputStream;
 import java.io.EOFException;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
@@ -27,27 +28,13 @@ public final class ChunkFile {
     public static void writeChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
         // Truncating in place would also change a hard link that a transfer is reading.
         Files.deleteIfExists(path);
-        try (var output = new FileOutputStream(path.toFile())) {
+        try (var output = new DirectOutputStream(path, pacer)) {
             var checksum = new CRC32C();
-            long unsyncedBytes = 0;
             for (byte[] chunk : chunks) {
-                writeLength(output, chunk.length, checksum);
-                for (int offset = 0; offset < chunk.length; offset += Pacer.STEP_BYTES) {
-                    if (unsyncedBytes >= Pacer.STEP_BYTES * 3 / 4) {
-                        output.getChannel().force(false);
-                        unsyncedBytes = 0;
-                    }
-                    int length = Math.min(Pacer.STEP_BYTES, chunk.length - offset);
-                    pacer.acquireBytes(length);
-                    output.write(chunk, offset, length);
-                    unsyncedBytes += length;
-                }
-                checksum.update(chunk);
-                output.write(encodeInt((int) checksum.getValue()));
+                writeChunk(output, chunk.length, chunk, checksum);
             }
-            writeLength(output, END_LENGTH, checksum);
-            output.write(encodeInt((int) checksum.getValue()));
-            output.getChannel().force(false);
+            writeChunk(output, END_LENGTH, new byte[0], checksum);
+            output.finishFile();
         }
     }
 
@@ -80,10 +67,12 @@ public final class ChunkFile {
         }
     }
 
-    private static void writeLength(FileOutputStream output, int length, CRC32C checksum) throws IOException {
-        byte[] bytes = encodeInt(length);
-        checksum.update(bytes);
-        output.write(bytes);
+    private static void writeChunk(OutputStream output, int length, byte[] chunk, CRC32C checksum) throws IOException {
+        for (byte[] bytes : List.of(encodeInt(length), chunk)) {
+            checksum.update(bytes);
+            output.write(bytes);
+        }
+        output.write(encodeInt((int) checksum.getValue()));
     }
 
     private static byte[] encodeInt(int value) {

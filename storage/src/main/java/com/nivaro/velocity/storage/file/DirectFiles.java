@@ -18,6 +18,9 @@ public final class DirectFiles {
     /** The alignment of every buffer, file offset and length. */
     public static final int BLOCK_BYTES = 4096;
 
+    /** The size of a background read or write. A log write can be queued behind it. */
+    public static final int BACKGROUND_REQUEST_BYTES = 256 << 10;
+
     private static final OpenOption DIRECT = findDirectOption();
 
     private DirectFiles() {}

@@ -5,7 +5,7 @@ import java.time.Duration;
 
 /** Limits the combined byte rate of its callers. Idle time earns at most one step of credit. Thread-safe. */
 public final class Pacer {
-    /** Background writers sync and pace after this many bytes, which keeps the WAL's fsync fast. */
+    /** Background work paces itself, and syncs cached writes, after at most this many bytes, which keeps the WAL's fsync fast. */
     public static final int STEP_BYTES = 1 << 20;
 
     private final double nanosPerByte;

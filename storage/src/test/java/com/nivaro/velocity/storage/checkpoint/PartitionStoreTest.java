@@ -40,9 +40,9 @@ class PartitionStoreTest {
                 assertThat(fixture.store.wasDamaged()).isFalse();
                 fixture.assertStateAt(index);
             }
-            assertThat(IntStream.range(0, 6_000)).allMatch(i -> fixture.store.mayContain(StoreFixture.createKey(7, i)));
+            assertThat(IntStream.range(0, 6_000)).allMatch(i -> fixture.mayContain(StoreFixture.createKey(7, i)));
             assertThat(IntStream.range(0, 100_000)
-                            .filter(i -> fixture.store.mayContain(StoreFixture.createKey(99, i)))
+                            .filter(i -> fixture.mayContain(StoreFixture.createKey(99, i)))
                             .count())
                     .isLessThan(500);
             fixture.closeStorage();

@@ -49,6 +49,10 @@ final class StoreFixture implements AutoCloseable {
         }
     }
 
+    boolean mayContain(byte[] key) {
+        return store.queryFilter(List.of(key))[0];
+    }
+
     void reopenStore() throws IOException {
         closeStorage();
         storage = new CheckpointStorage(directory, OPTIONS);

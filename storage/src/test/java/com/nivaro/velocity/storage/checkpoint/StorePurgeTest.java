@@ -22,7 +22,7 @@ class StorePurgeTest {
             long sizeBefore = getRecordBytes(fixture);
             fixture.store.purgeRecords(new IndexExpiry(4, null));
             assertThat(getRecordBytes(fixture)).isLessThan(sizeBefore / 4);
-            assertThat(fixture.store.mayContain(StoreFixture.createKey(4, 0))).isFalse();
+            assertThat(fixture.mayContain(StoreFixture.createKey(4, 0))).isFalse();
             assertStoredIndexes(fixture, 5, 5);
             fixture.reopenStore();
             assertStoredIndexes(fixture, 5, 5);

@@ -1,0 +1,67 @@
+package com.nivaro.velocity.storage.file;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * Writes a new file at a limited rate and past the page cache, whose growth would stall the whole node ({@code
+ * journal/background-io.md}). The file is complete only after {@link #finishFile}. Not thread-safe.
+ */
+final class DirectOutputStream extends OutputStream {
+    private final Pacer pacer;
+    private final FileChannel channel;
+    private final Arena arena = Arena.ofConfined();
+    private final ByteBuffer buffer;
+    private long fileOffset;
+
+    DirectOutputStream(Path path, Pacer pacer) throws IOException {
+        this.pacer = pacer;
+        channel = DirectFiles.openDirect(Files.createFile(path), StandardOpenOption.WRITE);
+        buffer = arena.allocate(DirectFiles.BACKGROUND_REQUEST_BYTES, DirectFiles.BLOCK_BYTES)
+                .asByteBuffer();
+    }
+
+    @Override
+    public void write(int value) throws IOException {
+        write(new byte[] {(byte) value});
+    }
+
+    @Override
+    public void write(byte[] source, int offset, int length) throws IOException {
+        for (int endOffset = offset + length; offset < endOffset; ) {
+            int copiedBytes = Math.min(endOffset - offset, buffer.remaining());
+            buffer.put(source, offset, copiedBytes);
+            offset += copiedBytes;
+            if (!buffer.hasRemaining()) {
+                writeBuffer();
+            }
+        }
+    }
+
+    /** Writes the rest of the content, removes the padding of the last block, and syncs the file. */
+    void finishFile() throws IOException {
+        writeBuffer();
+        channel.truncate(fileOffset).force(true);
+    }
+
+    @Override
+    public void close() throws IOException {
+        try (arena) {
+            channel.close();
+        }
+    }
+
+    private void writeBuffer() throws IOException {
+        int contentBytes = buffer.position();
+        pacer.acquireBytes(contentBytes);
+        DirectFiles.writeFully(channel, buffer.position(0).limit(DirectFiles.roundUpToBlock(contentBytes)), fileOffset);
+        fileOffset += contentBytes;
+        buffer.clear();
+    }
+}
