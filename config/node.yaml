@@ -51,7 +51,7 @@ audit_log: /var/log/velocity/audit.jsonl
 # The JVM heap (4 GiB) and the block cache come on top. Give all nodes the same budget.
 #memory_budget: 16GiB
 
-# Threads that own partitions; the default is five sevenths of the CPUs.
+# Threads that own partitions; the default is five eighths of the CPUs.
 #shard_count: 4
 
 # Shortens the latency tail. Turn it on when the node has the machine to itself, with shard_count + 2 CPUs or more.

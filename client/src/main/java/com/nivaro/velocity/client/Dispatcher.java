@@ -83,7 +83,7 @@ final class Dispatcher {
         request.pendingMask &= ~(1 << index);
         long nowNanos = System.nanoTime();
         if (request.kind == Request.Kind.WRITE && refusal.isRetryable()) {
-            pool.getRoute(request.partition).recordWriteRefusal(index, nowNanos);
+            pool.getRoute(request.partition).recordWriteFailure(index, nowNanos);
         }
         handleRefusal(request, refusal, nowNanos);
         pool.updateOwner(hint);

@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -13,11 +14,17 @@ final class PartitionRoute {
     private static final int MIN_POSITION = 2;
     private static final int SECONDARY_KEY = 4;
     private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long FORWARDING_BACKOFF_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final int READ_CLASS_COUNT = 8;
     private static final int REPLICA_COUNT = ClusterLayout.ZONE_COUNT;
     private static final long NOT_LAGGING = Long.MIN_VALUE;
     private static final int MAX_RETRIES_AT_FORMER_OWNER = 3;
+
+    /**
+     * After a failure of this zone's replica, its share of the writes rises from none to all within this time. A node that
+     * has restarted or is overloaded then delays few of them.
+     */
+    private static final long FORWARDING_RAMP_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** In the order of {@link ClusterLayout#getHolders}, so the current replicas, which serve reads, come first. */
     private Connection[] connections = {};
@@ -29,7 +36,7 @@ final class PartitionRoute {
 
     private int ownerIndex = Request.NONE;
     private long ownerEpoch = -1;
-    private long forwardingResumeNanos = Long.MIN_VALUE;
+    private long localFailureNanos = System.nanoTime() - FORWARDING_RAMP_NANOS;
 
     PartitionRoute(int localIndex) {
         this.localIndex = localIndex;
@@ -86,9 +93,9 @@ final class PartitionRoute {
     }
 
     /** Sends writes straight to the owner for a while, if the replica at {@code index} is the one that forwards them. */
-    void recordWriteRefusal(int index, long nowNanos) {
+    void recordWriteFailure(int index, long nowNanos) {
         if (index == localIndex) {
-            forwardingResumeNanos = nowNanos + FORWARDING_BACKOFF_NANOS;
+            localFailureNanos = nowNanos;
         }
     }
 
@@ -105,7 +112,7 @@ final class PartitionRoute {
     int chooseWriteIndex(Request<?> request, long nowNanos) {
         if (request.triedMask == 0
                 && request.type.isForwardable()
-                && nowNanos >= forwardingResumeNanos
+                && ThreadLocalRandom.current().nextDouble() * FORWARDING_RAMP_NANOS < nowNanos - localFailureNanos
                 && connections[localIndex].isResponsive()) {
             return localIndex;
         }
@@ -154,6 +161,7 @@ final class PartitionRoute {
     /** A node that comes back is behind, and would hold more reads than the hedge budget can move away. */
     void recordDisconnection(Connection connection) {
         int index = Arrays.asList(connections).indexOf(connection);
+        recordWriteFailure(index, System.nanoTime());
         if (index >= 0 && index < REPLICA_COUNT) {
             for (int readClass = 0; readClass < READ_CLASS_COUNT; readClass++) {
                 probeNanos[readClass * REPLICA_COUNT + index] = System.nanoTime();

@@ -5,6 +5,7 @@ import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
+import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.faults.FaultKind;
 import com.nivaro.velocity.testkit.faults.FaultReport;
 import com.nivaro.velocity.testkit.faults.FaultSuite;
@@ -64,11 +65,12 @@ public final class FaultTestCommand implements Callable<Integer> {
             LocalCluster cluster = temporaryCluster.startCluster(
                     shape.getSettings().withZoneRoundTrip(usesLoopback ? null : ClusterCommand.DEFAULT_ZONE_ROUND_TRIP),
                     FaultSuite.createNodeSettings(workload));
-            cluster.getRemainingCpus().pinCurrentProcess();
+            ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
+            toolCpus.clients().pinCurrentProcess();
             progress.printf(
                     "Seed %d, %s authorizations/s for %d s; %s%n",
                     workload.seed(), rate, workload.duration().toSeconds(), temporaryCluster.describeNetwork());
-            FaultReport report = FaultSuite.runSuite(cluster, workload, kinds, progress);
+            FaultReport report = FaultSuite.runSuite(cluster, workload, kinds, toolCpus.senders(), progress);
             System.out.print(isJson ? report.toJson() + "\n" : "\n" + report.formatSummary());
             if (!report.passed()) {
                 progress.println("The nodes' logs are in " + copyLogs(cluster));

@@ -40,7 +40,6 @@ final class PeerLink {
     /** Ends a connection before retransmission has backed off far, so a healed link is usable at once. */
     private static final int MIN_ACKNOWLEDGEMENT_TIMEOUT_MILLIS = 1000;
 
-    private static final int TIMEOUT_ROUND_TRIPS = 4;
     private static final WriteBufferWaterMark WRITABLE_LIMITS = new WriteBufferWaterMark(2 << 20, 4 << 20);
     private static final long MAX_QUEUED_BYTES = 32 << 20;
 
@@ -136,14 +135,13 @@ final class PeerLink {
         } else if (channel != null || closed) {
             attempt.channel().close();
         } else {
-            startHandshake(attempt.channel(), (int) TimeUnit.NANOSECONDS.toMillis(nowNanos - startNanos));
+            startHandshake(attempt.channel());
         }
     }
 
-    private void startHandshake(Channel connected, int roundTripMillis) {
+    private void startHandshake(Channel connected) {
         try {
-            Sockets.setAcknowledgementTimeout(
-                    connected, MIN_ACKNOWLEDGEMENT_TIMEOUT_MILLIS + TIMEOUT_ROUND_TRIPS * roundTripMillis);
+            Sockets.setAcknowledgementTimeout(connected, MIN_ACKNOWLEDGEMENT_TIMEOUT_MILLIS);
         } catch (ChannelException exception) {
             connected.close();
             return;

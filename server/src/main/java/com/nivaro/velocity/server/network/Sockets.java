@@ -4,19 +4,24 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
-import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollSocketChannel;
 
 /** Channel operations that all connections share. */
 final class Sockets {
     /** Unlike the adaptive allocator, this one keeps its chunks, so the data path does not map or free memory. */
     static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
+    private static final int TIMEOUT_ROUND_TRIPS = 4;
+
     private Sockets() {}
 
-    /** Closes {@code channel} once sent data is unacknowledged for that long. NIO has no such option. */
-    static void setAcknowledgementTimeout(Channel channel, int timeoutMillis) {
-        if (Epoll.isAvailable()) {
+    /** Closes {@code channel} once sent data is unacknowledged for that long plus four round trips. NIO has no such option. */
+    static void setAcknowledgementTimeout(Channel channel, int minTimeoutMillis) {
+        if (channel instanceof EpollSocketChannel socket) {
+            // The duration of the connect call is no substitute: it includes the SYNs that a cut link lost.
+            int timeoutMillis = minTimeoutMillis
+                    + TIMEOUT_ROUND_TRIPS * (int) (socket.tcpInfo().rtt() / 1000);
             channel.config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMillis);
         }
     }

@@ -6,6 +6,7 @@ import com.nivaro.velocity.testkit.faults.FaultReport.Fault;
 import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.os.CpuSet;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintStream;
@@ -65,13 +66,18 @@ public final class FaultSuite {
      * @param progress receives one line per fault
      */
     public static FaultReport runSuite(
-            LocalCluster cluster, Workload workload, List<FaultKind> requestedKinds, PrintStream progress)
+            LocalCluster cluster,
+            Workload workload,
+            List<FaultKind> requestedKinds,
+            CpuSet senderCpus,
+            PrintStream progress)
             throws InterruptedException, IOException {
         List<FaultKind> kinds = selectKinds(requestedKinds, cluster.getState().lab() != null);
         NodeSupervisor supervisor = new NodeSupervisor(cluster);
         PrintStream loadProgress = new PrintStream(OutputStream.nullOutputStream());
         try (ClusterProbe probe = new ClusterProbe(supervisor);
-                LoadRun run = LoadRun.start(workload, cluster.createLoadOptions(loadProgress))) {
+                LoadRun run = LoadRun.start(
+                        workload, cluster.createLoadOptions(loadProgress).withSenderCpus(senderCpus))) {
             return new FaultSuite(supervisor, probe, workload, kinds, progress).runFaultsAndAudit(run);
         }
     }
