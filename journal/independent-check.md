@@ -134,3 +134,32 @@ left out of the binding and payloads were not compared.
 - The limits of the simulated power loss, as above.
 - Latency. On the separate machines p50 was 13 to 25 ms without a fault. Writes resumed 18 to 34 s after all nodes lost power.
 - Faults during `import` or `connect kafka` on separate machines, a failing Kafka broker, flipped bits, and state beyond 7 GB per node.
+
+## Third check
+
+After [followers began to answer writes](local-answers.md), a new client and checker, written from the manual, ran beside `velocity load` at
+250,000/s on 8-core machines (`8199399`). Each acknowledgement was followed at once by reads in mixed modes through the two other nodes.
+The checker detected 15 of 15 corrupted histories. There was **no violation** in 337 million offered authorizations and 4.8 million recorded
+HTTP requests, of which 73,925 went to nodes without a majority.
+
+| Faults | HTTP requests | Longest gap of writes, with deliberate outages |
+|---|---:|---:|
+| Power loss on one node, and on two and all after checkpoints | 499,539 | 22 s |
+| Cuts of a zone, a link, one direction and all zones | 545,127 | 7.3 s |
+| Pauses during moves | 535,289 | 0.23 s |
+| An owner's disk emptied, then old, that reaches only a lagging replica | 451,206 | 25 s |
+| Pauses, emptied and old disks, on slow links | 458,538 | See below |
+| Clocks a day off, SIGTERM, a slow disk, power loss, moves | 462,464 | 0.45 s |
+| 39 short cuts on slow links; the same cuts with moves | 554,453; 464,510 | 0.55 s; 0.45 s |
+| An emptied owner, a pause, cuts and power loss, on slow links | 424,872 | 18 s |
+| Power loss on all nodes during moves | 405,025 | 15 s |
+
+In one run a second disk was rolled back while the first was still being rebuilt. Eight partitions waited for `accept-data-loss`, as
+documented, and the audit timed out; resumed on the same history, it found no loss.
+
+| Finding | State |
+|---|---|
+| After repeated cuts, elections came up to 3.3 s after the network had healed | The times match TCP's retransmission back-off. A link's timeout grew with the duration of its connect call, which after a cut includes lost SYNs. It now uses the kernel's round-trip time (`d721806`); this case was not repeated on separate machines |
+| A local cluster's `node add` can find its port taken where the ephemeral range starts below 32,000 | Open; `--base-port` avoids it |
+
+The simulated power loss keeps direct writes, so it cannot expose a missing flush of the log or, now, of checkpoints.

@@ -38,7 +38,7 @@ first two while it warmed up, on a shared machine). That is at most about 1% of 
 
 | Option | Why not |
 |---|---|
-| Followers infer commits from the owner's durable index and their own | It saves up to one hop for token reads, but a follower could then show an entry before the owner's commit index covers it, and a later read elsewhere could miss it |
+| Followers infer commits from the owner's durable index and their own | A later read elsewhere could miss what a follower has shown. [Built later](local-answers.md), with a higher read index |
 | Serving stored entries from before the checkpoint that a replica started from | A checkpoint can overtake the log, so those entries may be uncommitted ones whose replacements were never synced. The cost is a checkpoint transfer when a peer is behind a freshly restarted owner's checkpoint |
 | Granting a PreVote resets the voter's timer | A node that can send but not receive would then keep the other two from ever campaigning |
 | More than three voters | A follower and the owner would no longer be a majority, so a follower's read would cost two round trips. The constructor refuses it |

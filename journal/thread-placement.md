@@ -77,4 +77,31 @@ The machine is full: 21 CPUs for nodes, 3 for the delay line, 3 for senders, and
 Variable-length integers were 9% of a shard's profile. Encoding and decoding them without a loop changed `ApplyBenchmark`'s apply
 from 792, 1,160 and 1,132 ns to 846, 1,057 and 1,090 ns in alternating runs on a shared machine, which is noise, so the loops stay.
 
-Not tried: answering from the follower in the client's zone (saves a round trip), and placing partitions by load.
+Not tried: placing partitions by load. [Answering from the client's zone](local-answers.md) was built later.
+
+## A fifth shard on seven CPUs
+
+With forwarded writes, four shards were 88% busy at 1,000,000/s and fell behind after 30 s. Five leave two CPUs for everything else.
+One run each, 15 s measured; "slices" is a scheduler slice of 100 µs for the log writer and the VM thread and 300 µs for lookups, with
+which they preempt background work.
+
+| CPUs, shards | Rate | Other threads | Log writers' wait, s/s | p99.9 ms |
+|---|---:|---|---:|---:|
+| 7, 4 | 1,000,000 | A CPU for the log writer | 0.30 | 222 |
+| 7, 4 | 1,000,000 | The same, slices | 0.12 | 193 |
+| 7, 5 | 1,000,000 | A CPU for the log writer, so one for checkpoints | 0.03 | over 2,000 |
+| 7, 5 | 1,000,000 | Share two CPUs (the host took 130 CPU seconds, so this says little) | 0.44 | 69 |
+| 7, 5 | 1,000,000 | Share two CPUs, slices (kept for nodes with two spare CPUs) | 0.20 | 24.2; 28.2 over 30 s |
+| 7, 5 | 1,000,000 | The same, background work in `SCHED_IDLE`, 1 MiB writes | 0.08 | 22.6 |
+| 4, 2 | 550,000 | A CPU for the log writer | 0.11 | 58 |
+| 4, 2 | 550,000 | Share two CPUs, slices | 0.08 | 24.5 |
+| 4, 3 | 600,000 | Share one CPU, slices; compaction would not fit beside this | 0.43 | 16.0 |
+| 4, 3 | 650,000 | The same, `SCHED_IDLE` | 0.16 | 226 |
+
+`SCHED_IDLE` was not kept, because busy HTTP threads would starve checkpoints and the collector. Five sevenths of the CPUs was the default
+in `8199399` and was withdrawn: on two shared CPUs the JIT compiles so slowly that a new cluster was overloaded at 250,000/s for 7 s, and a
+restart made 86,000 to 412,000 requests late, against 30,000 with four shards. The default is five eighths: five shards on eight CPUs, four on seven.
+
+Two more changes were not measured by themselves. Apply works in groups of 128 commands but prefetched only 64 keys per table; the resulting
+misses were 5% of a shard's profile at 800,000/s. And the page reserve was touched from Java code, where a page fault of several
+milliseconds holds up a safepoint; it is now zeroed in a native call.

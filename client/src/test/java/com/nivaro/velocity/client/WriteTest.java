@@ -36,6 +36,7 @@ class WriteTest extends FakeClusterFixture {
         assertThat(result.isDuplicate()).isFalse();
         assertThat(result.getToken()).isEqualTo(Token.of(FakeCluster.CLUSTER_ID, Map.of(request.partition(), 9L)));
         assertThat(result.aggregates().getLong("count")).isEqualTo(1);
+        assertThat(result.aggregates().getDouble("spend")).isEqualTo(0x1p64);
         assertThat(result.aggregates().getValue("spend")).isEqualTo(BigInteger.ONE.shiftLeft(64));
         assertThatThrownBy(() -> result.aggregates().getLong("spend")).isInstanceOf(ArithmeticException.class);
     }

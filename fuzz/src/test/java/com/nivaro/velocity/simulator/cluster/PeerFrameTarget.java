@@ -23,6 +23,10 @@ public final class PeerFrameTarget implements FuzzTarget {
         ByteWriter delta = Inputs.writeTexts(encodeBytes(0, 4), "merchant")
                 .writeVarLong(Scheduler.toWallMillis(0))
                 .writeSignedVarLong(5);
+        ByteWriter forwardedAppend =
+                encodeBytes(0, 8, 2, 0).writeLong(1).writeByte(1).writeByte(0);
+        int prefixOffset = FrameType.APPEND.beginFrame(forwardedAppend);
+        Inputs.writeAppend(forwardedAppend.writeByte(100), "e2", "4000").endLengthPrefix(prefixOffset);
         return List.of(
                         encodeBytes(0, 3, 2, 0, 1, 0, 0, 1, 0, 1, 2, 9)
                                 .writeSizedBytes(delta.toByteArray())
@@ -35,7 +39,8 @@ public final class PeerFrameTarget implements FuzzTarget {
                                 .writeByte(1)
                                 .writeByte(0),
                         encodeBytes(0, 6, 2, 0).writeLong(1).writeLong(2).writeInt(0x01010100),
-                        encodeBytes(1, 1, 1, 0, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0),
+                        forwardedAppend,
+                        encodeBytes(1, 1, 1, 0, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0),
                         encodeBytes(0, 1, 2, 0, 2, 1, 4, 1, 1, 0, 0, 0)
                                 .writeLong(1)
                                 .writeByte(0),
