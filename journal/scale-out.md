@@ -2,6 +2,8 @@
 
 Machines and method are those of [the scale-out page](../docs/scale-out.md). Rows are single runs of 12 to 15 s from empty state unless
 they say otherwise. Equal runs on different machines differed by up to a factor of 2 in p50, so only runs on the same machines are compared.
+All sections but the last describe earlier commits, whose clients sent writes to the owner, with an idle round trip of
+1.5 to 2.3 ms between any two machines.
 
 ## Problem
 
@@ -110,3 +112,46 @@ were not good:
   suspect the tunnel, but did not confirm it.
 - The key filter takes 3.5 bytes of memory per stored record. For months of charges that, not the disk, decides the
   [size of a cluster](../docs/capacity.md).
+
+## After writes moved to the client's zone
+
+Commit `d721806`. We expected lower latency and a better curve, because a write crosses zones once and a client writes to a third as
+many sockets. **Neither showed on this network.** The columns are not a controlled comparison: the old commits were not run again, the
+machines differ, the round trip between zones is now set to 3 ms, and the curve has more and larger generators.
+
+| Measure | Old (`e04f052`, `1ace962`) | New |
+|---|---|---|
+| Saturation of 3, 6 and 12 × 4 cores, thousands/s | 392, 843, 1,590 | 385, 721, 1,412 (of 1,600 offered; before, of 1,800) |
+| Saturation of 48, thousands/s | 4,261 of 5,400 offered; 68% of linear | 3,734 of 4,658; 61% |
+| 48 nodes, acknowledged thousands/s | 3,127 of 3,200 | 2,728 of 3,105 |
+| 3 × 4 cores at 100,000/s: p50, p99.9 ms; CPU µs | 11.5, 30; 34.8 | 12.2, 64; 37.5 |
+| 48 nodes at 400,000/s: p50, p99.9 ms; segments/s of a node | 36.3, 122; 72,400 | 38.2, 208; 72,500 |
+| 12 × 8 cores at 1,000,000/s, full window: p50, p99, p99.9 ms | 27.9, 66, 87 over 90 s | 27.5, 67, 124 over 300 s |
+| Moves: p99.9 ms of the median second; longest gap ms | 79 to 112; 246 | 72 to 145; 590 |
+| Rebuild, MB/s | 37 (`93d5c47`) | 60 to 76 |
+
+The design assumes that a hop inside a zone is nearly free. Here it passes the same tunnels: at 1,000,000/s on 12 nodes a handshake
+took 6.4 ms at p50 inside a zone and 11.8 ms between zones, together two thirds of the p50 of 27.5 ms. A node also sends no fewer
+segments than before. With 48 nodes the handshake between zones took 9 to 26 ms at p50.
+
+| Tried on 8 cores | Result |
+|---|---|
+| No added delay between zones, same machines; p50, p99.9 ms | Little change. 3 nodes at 250,000/s: 11.9, 60 against 14.0, 55. At 500,000/s, with a starved generator: 19.7, 403 against 20.9, 489. 12 nodes at 1,000,000/s: 29.3, 216 against 31.8, 141 |
+| `pin_threads` at 250,000/s, alternating twice on the same machines | p99.9 of 54 and 64 ms against 103 and 157; p50 of 15.3 and 15.2 ms against 11.0 and 15.3 |
+| `pin_threads` at higher rates, one run each with 8 s of warm-up after the ramp, on warm nodes | No gain in the tail: p99.9 of 128 against 116 ms at 500,000/s; 514 ms and 719 refusals against 260 ms and none at 750,000/s; saturation of 803,000 against 901,000/s, with more steal time |
+
+**Rebuild rate.** One bare TCP connection carried 38, 47 and 58 MB/s between idle nodes and 51 MB/s under load, which is the order of the earlier
+37 MB/s. The rebuilt node was ready after 247 s, while the state grew from 14.7 to 18.7 GB. It fetches two partitions at a time, and both
+came from the same source nearly throughout: ten partitions from one node at 21 to 42 s each, then five from the other at 15 to 18 s. Each
+fetch thread also took about 3 s between two transfers. Not tried: one fetch from each source at a time.
+
+**What failed in the measurement.** The rates ran on a fixed schedule without a barrier, and two generator machines fell 45 s or
+more behind it.
+
+- Rows of the curve count only the generators that ran together, so some offer less than planned. With the late generator, p99.9 was
+  221 and 1,238 ms on 12 nodes at the second and third rate, and 1,010 ms on 24 nodes at the third.
+- 24 nodes have no saturation figure. At 2,400,000/s the generators split into two groups 44 s apart; the larger one got all of its 1,730,000/s.
+- The highest rates of 24 and 48 nodes hit the harness's timeout before their verification and are left out, as is the late generator
+  of two other runs. Every report that was completed has 0 violations.
+- A pinned run of 12 nodes is left out, because one generator started before the nodes listened.
+- The worst second of the resize run, 631 ms, came before the first move. We did not find its cause.
