@@ -149,7 +149,7 @@ fetch thread also took about 3 s between two transfers. Not tried: one fetch fro
 more behind it.
 
 - Rows of the curve count only the generators that ran together, so some offer less than planned. With the late generator, p99.9 was
-  221 and 1,238 ms on 12 nodes at the second and third rate, and 1,010 ms on 24 nodes at the third.
+  221 and 1,238 ms on 12 nodes at the second and third rate, and 2,018 ms on 48 nodes at the second.
 - 24 nodes have no saturation figure. At 2,400,000/s the generators split into two groups 44 s apart; the larger one got all of its 1,730,000/s.
 - The highest rates of 24 and 48 nodes hit the harness's timeout before their verification and are left out, as is the late generator
   of two other runs. Every report that was completed has 0 violations.
