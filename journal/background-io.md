@@ -78,6 +78,23 @@ A run of 400 s after the window had filled held the limit (16.7 ms). A run of 60
 not (43 ms). Its tail has no waves: the mean p99.9 of a second is 19 to 30 ms in every half minute, and bounded-stale reads, which
 touch no disk, have a p99.9 of 19 ms. Steal time was not recorded, so the host is the suspected cause and not a proven one.
 
+## What the host adds
+
+The same run, repeated while steal time was 0.1%, still had a p99.9 above 20 ms in 72 of 276 seconds, so steal time was the wrong measure. Tracing showed two things:
+
+- Checkpoints still went through the page cache, at about 80 MB/s of new pages: RocksDB's file writer has options of its own, and window
+  segments used a stream. Both now write directly, 256 KiB at a time. The gain was not measured by itself.
+- A timer on every CPU found one vCPU stopped for 10 to 26 ms, at multiples of about 1.05 s, also when it ran only the idle poller: 20 times in 30 s,
+  in which no disk request took over 8 ms. When that vCPU runs a shard, its requests are late. Without a cluster, spinning threads saw no gap over 7 ms, also
+  beside direct writes, page faults or truncation, so the stalls probably grow with the machine's memory in use.
+
+| Commit | 600 s with TLS | p50 ms | p99.9 ms | Steal, CPU seconds |
+|---|---|---:|---:|---:|
+| `8199399` | [Local answers](local-answers.md), five shards | 5.4 | 25.8 | 51 |
+| `d721806` | Four shards | 4.9 | 15.0 | 27 |
+
+A few stalls of about 100 ms per run remain unexplained. The generator's longest send delay is as long, so they may be its own or the host's.
+
 ## Short runs that missed
 
 All had the JIT's [trap options](failover.md#the-trap-options-removed). One run each.

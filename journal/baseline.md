@@ -27,4 +27,6 @@ Repeated with `9fcd192`, at 250,000/s for 8 s, with seed 7107, alternately:
 | `baseline` | 132, 199, 165 | 1,107, 924, 396 | 56, 54, 51 |
 | `9fcd192` | 8.0, 8.0, 7.9 | 12.0, 11.9, 11.5 | 25, 24, 25 |
 
+Three more alternating pairs, with `d721806` and new seeds, gave 990, 2,001 and 2,002 ms against 9.0, 9.2 and 9.0 ms.
+
 The long runs are in [docs/performance.md](../docs/performance.md#long-runs); the baseline has none.

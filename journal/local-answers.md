@@ -49,7 +49,8 @@ With 2,025 connections on 5-CPU nodes, p99.9 fell from 19, 21 and 47 ms to 12.6 
 
 **The trade-off is at the top rate.** Copying requests costs about 2.5% of a shard, and shorter pauses make smaller entries. Four shards were 85
 to 88% busy at 1,000,000/s instead of 80%, and in both runs a shard fell behind after 30 s. Seven CPUs now need a fifth shard for that rate.
-We kept forwarding, because neither design held 1,000,000/s, and it is faster at every rate that does hold.
+We kept forwarding, because neither design held 1,000,000/s, and it is faster at 250,000/s and has the lower median up to 750,000/s. On
+[separate machines](scale-out.md), where a hop inside a zone costs over half as much as one between zones, it gained nothing.
 
 ## Failures
 

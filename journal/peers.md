@@ -164,7 +164,7 @@ beyond its saturation.
 ## Rounds after the new functions
 
 Three rounds each at `9fcd192`, with the JIT's [trap options](failover.md#the-trap-options-removed), and at `5bdcecd`, without
-them. The latter are in [peers.csv](../benchmarks/results/peers.csv). The generator was late in almost every step.
+them. In the latter, Velocity held 450,000/s once and Hazelcast 175,000/s twice. The generator was late in almost every step.
 
 | At `9fcd192` | Rate | p99.9 ms, by round |
 |---|---:|---|
@@ -178,3 +178,6 @@ them. The latter are in [peers.csv](../benchmarks/results/peers.csv). The genera
 | | 200,000 | 42.8, 26.2, 25.2 |
 
 Without the options, Velocity's first step (350,000/s) still missed in every round, by more than the next step did in two. Why is not known.
+
+With [local answers](local-answers.md), background work on both spare CPUs and 20 s of priming, both steps held in all three rounds
+([peers.csv](../benchmarks/results/peers.csv)). The three changes were not measured apart.

@@ -62,8 +62,8 @@ final class VersionCheckTest {
             ByteReader response = RawConnection.readResponse(socket);
             assertThat(response.readByte()).isEqualTo(ErrorCode.INCOMPATIBLE.getWireCode());
             assertThat(response.readString())
-                    .isEqualTo(
-                            "protocol version 99 is not supported; this node speaks version " + Hello.PROTOCOL_VERSION);
+                    .isEqualTo("protocol version 99 is not supported; this node speaks version "
+                            + (role == Hello.Role.PEER ? 2 : 1));
             assertThat(socket.getInputStream().read()).isNegative();
         }
     }
