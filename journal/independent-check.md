@@ -163,3 +163,8 @@ documented, and the audit timed out; resumed on the same history, it found no lo
 | A local cluster's `node add` can find its port taken where the ephemeral range starts below 32,000 | Open; `--base-port` avoids it |
 
 The simulated power loss keeps direct writes, so it cannot expose a missing flush of the log or, now, of checkpoints.
+
+The check was repeated on the final code (`d721806`) in the zone lab at 250,000/s, with an old and an emptied disk, five cuts, pauses, a kill of all
+nodes and a paused owner during moves: **no violation** in 642,867 recorded HTTP requests and 68 million authorizations. A first attempt has no
+result, because its traffic ended before the last fault and it reached the script's disk limit before any checking. The second had 280 s of traffic
+instead of 215 s, and higher disk and time limits; its faults and checks were the same.
