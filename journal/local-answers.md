@@ -65,3 +65,15 @@ An independent review found no violation of a promise. It found a retry loop wit
 during a planned handover, a replayed reply that ended other requests, and a changed peer format under the old version number. All are fixed. Two findings
 remain: a forwarded write that takes over 1 s is retried and can be answered `duplicate`, and a zone's clients share one admission reserve at the
 owner for their first attempt.
+
+## Worse runs
+
+On a host with more contention, before the larger prefetch groups, 10 to 20 s each:
+
+| Rate | p99.9 ms |
+|---:|---|
+| 250,000 | 13.3, 23.7 and 30.1; 21.2 with twice the write limits |
+| 750,000 | 44; writing to the owner, over 2,000 |
+| 800,000 under the profiler; 1,000,000 twice | Over 2,000, with refusals |
+
+On the quieter host, 2,025 connections with 7-CPU nodes, which leave the generator fewer CPUs, missed at 20.6 ms.
