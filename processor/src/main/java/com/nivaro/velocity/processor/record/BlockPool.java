@@ -1,7 +1,5 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
-
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -38,7 +36,7 @@ final class BlockPool {
         if (byteCount == BLOCK_BYTES) {
             releasePooledBlock(address);
         } else {
-            NativeMemory.free(ADDRESS_SPACE.asSlice(address, byteCount));
+            NativeMemory.free(MemorySegment.ofAddress(address).reinterpret(byteCount));
         }
     }
 

@@ -1,12 +1,8 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
 import static com.nivaro.velocity.processor.record.BlockPool.BLOCK_BYTES;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
-import static java.lang.foreign.ValueLayout.JAVA_CHAR;
-import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
 
-import java.lang.foreign.MemorySegment;
+import com.nivaro.velocity.processor.memory.RawMemory;
 import java.util.Arrays;
 
 /**
@@ -38,11 +34,10 @@ final class RecordArena {
         int blockIndex = blockCount - 1;
         int offset = blockUsedBytes[blockIndex];
         long address = blockAddresses[blockIndex] + offset;
-        ADDRESS_SPACE.set(JAVA_CHAR, address, (char) keyLength);
-        ADDRESS_SPACE.set(JAVA_INT_UNALIGNED, address + Character.BYTES, valueLength);
-        MemorySegment.copy(key, keyOffset, ADDRESS_SPACE, JAVA_BYTE, address + HEADER_BYTES, keyLength);
-        MemorySegment.copy(
-                value, valueOffset, ADDRESS_SPACE, JAVA_BYTE, address + HEADER_BYTES + keyLength, valueLength);
+        RawMemory.putChar(address, (char) keyLength);
+        RawMemory.putInt(address + Character.BYTES, valueLength);
+        RawMemory.putBytes(address + HEADER_BYTES, key, keyOffset, keyLength);
+        RawMemory.putBytes(address + HEADER_BYTES + keyLength, value, valueOffset, valueLength);
         blockUsedBytes[blockIndex] = offset + recordBytes;
         remainingBytes -= recordBytes;
         recordCount++;
@@ -73,20 +68,17 @@ final class RecordArena {
 
     boolean hasKey(int reference, byte[] key) {
         long address = getAddress(reference);
-        long start = getKeyAddress(address);
-        return MemorySegment.mismatch(
-                        ADDRESS_SPACE, start, start + getKeyLength(address), MemorySegment.ofArray(key), 0, key.length)
-                < 0;
+        return getKeyLength(address) == key.length && RawMemory.matchesBytes(getKeyAddress(address), key);
     }
 
     byte[] copyKey(int reference) {
         long address = getAddress(reference);
-        return copyBytes(getKeyAddress(address), getKeyLength(address));
+        return RawMemory.getBytes(getKeyAddress(address), getKeyLength(address));
     }
 
     byte[] copyValue(int reference) {
         long address = getAddress(reference);
-        return copyBytes(getValueAddress(address), getValueLength(address));
+        return RawMemory.getBytes(getValueAddress(address), getValueLength(address));
     }
 
     void releaseBlocks() {
@@ -98,11 +90,11 @@ final class RecordArena {
     }
 
     static int getKeyLength(long address) {
-        return ADDRESS_SPACE.get(JAVA_CHAR, address);
+        return RawMemory.getChar(address);
     }
 
     static int getValueLength(long address) {
-        return ADDRESS_SPACE.get(JAVA_INT_UNALIGNED, address + Character.BYTES);
+        return RawMemory.getInt(address + Character.BYTES);
     }
 
     static long getKeyAddress(long address) {
@@ -138,11 +130,5 @@ final class RecordArena {
 
     private static int toReference(int blockIndex, int offset) {
         return blockIndex << OFFSET_BITS | offset >>> 1;
-    }
-
-    private static byte[] copyBytes(long address, int length) {
-        byte[] bytes = new byte[length];
-        MemorySegment.copy(ADDRESS_SPACE, JAVA_BYTE, address, bytes, 0, length);
-        return bytes;
     }
 }

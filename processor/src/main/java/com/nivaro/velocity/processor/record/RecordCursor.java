@@ -1,7 +1,6 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import com.nivaro.velocity.processor.memory.RawMemory;
 
 /**
  * Visits the newest record of each key of a {@link RecordGeneration} in unsigned lexicographic order of the keys. It
@@ -56,8 +55,7 @@ public final class RecordCursor {
         for (int i = nextIndex; i < Math.min(references.length, nextIndex + PREFETCH_COUNT); i++) {
             long address = arena.getAddress(references[i]);
             // The last byte is usually in a second cache line.
-            sink += ADDRESS_SPACE.get(
-                    JAVA_BYTE, RecordArena.getValueAddress(address) + RecordArena.getValueLength(address));
+            sink += RawMemory.getByte(RecordArena.getValueAddress(address) + RecordArena.getValueLength(address));
         }
         prefetchSink = sink;
     }

@@ -1,9 +1,8 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
 import static com.nivaro.velocity.processor.record.BlockPool.BLOCK_BYTES;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.nivaro.velocity.processor.memory.RawMemory;
 import java.util.Arrays;
 
 /**
@@ -42,15 +41,15 @@ final class RecordIndex {
 
         Table(int prefixBits) {
             this.prefixBits = prefixBits;
-            ADDRESS_SPACE.asSlice(address, BLOCK_BYTES).fill((byte) 0);
+            RawMemory.zeroBytes(address, BLOCK_BYTES);
         }
 
         long getEntry(int slot) {
-            return ADDRESS_SPACE.get(JAVA_LONG, getSlotAddress(slot));
+            return RawMemory.getLong(getSlotAddress(slot));
         }
 
         void setEntry(int slot, long entry) {
-            ADDRESS_SPACE.set(JAVA_LONG, getSlotAddress(slot), entry);
+            RawMemory.putLong(getSlotAddress(slot), entry);
         }
 
         private long getSlotAddress(int slot) {

@@ -1,9 +1,6 @@
 package com.nivaro.velocity.processor.record;
 
-import static com.nivaro.velocity.processor.memory.RawMemory.ADDRESS_SPACE;
-
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
+import com.nivaro.velocity.processor.memory.RawMemory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 
@@ -13,8 +10,6 @@ import java.util.Arrays;
  * prefixes of its range differ; a range of equal prefixes loads the next 7 bytes.
  */
 final class RecordSorter {
-    private static final ValueLayout.OfLong BIG_ENDIAN_LONG =
-            ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.BIG_ENDIAN);
     private static final int PREFIX_KEY_BYTES = 7;
     private static final int MAX_DIGIT_BITS = 11;
     private static final int MAX_INSERTION_SORT_COUNT = 16;
@@ -69,7 +64,7 @@ final class RecordSorter {
             long address = arena.getAddress(references[i]);
             int remainingBytes = Math.min(RecordArena.getKeyLength(address) - keyOffset, Long.BYTES);
             long keyMask = ~(-1L >>> (Byte.SIZE * Math.min(remainingBytes, PREFIX_KEY_BYTES)));
-            long keyBytes = ADDRESS_SPACE.get(BIG_ENDIAN_LONG, RecordArena.getKeyAddress(address) + keyOffset);
+            long keyBytes = Long.reverseBytes(RawMemory.getLong(RecordArena.getKeyAddress(address) + keyOffset));
             prefixes[i] = (keyBytes & keyMask) | remainingBytes;
         }
         unsortedRanges.push(new Range(start, end, keyOffset));

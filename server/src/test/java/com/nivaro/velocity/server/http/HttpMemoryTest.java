@@ -69,6 +69,7 @@ class HttpMemoryTest {
                         "-XX:MaxDirectMemorySize=256m",
                         "-XX:+ExitOnOutOfMemoryError",
                         "--enable-native-access=ALL-UNNAMED",
+                        "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                         "-cp",
                         System.getProperty("java.class.path"),
                         NodeMain.class.getName(),

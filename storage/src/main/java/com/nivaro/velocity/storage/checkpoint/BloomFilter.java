@@ -1,9 +1,8 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.processor.memory.RawMemory;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.ByteOrder;
 
 /**
  * An off-heap split-block Bloom filter: a hash selects one cache line, and one bit in each of its eight words. One
@@ -12,7 +11,6 @@ import java.nio.ByteOrder;
 final class BloomFilter implements AutoCloseable {
     static final int LINE_BYTES = 64;
 
-    private static final ValueLayout.OfLong WORD = ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
     private static final int BIT_INDEX_BITS = 6;
     private static final int PREFETCH_COUNT = 32;
 
@@ -48,15 +46,16 @@ final class BloomFilter implements AutoCloseable {
 
     /** Starts the cache miss of a later query. The caller must use the result, which has no meaning. */
     long loadLine(long hash) {
-        return bits.get(WORD, getLineOffset(hash));
+        return RawMemory.getLong(getLineAddress(hash));
     }
 
     boolean mayContain(long hash) {
-        long lineOffset = getLineOffset(hash);
+        long lineAddress = getLineAddress(hash);
         long bitIndexes = getBitIndexes(hash);
         long match = 1;
         for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
-            match &= bits.get(WORD, lineOffset + (long) word * Long.BYTES) >>> (bitIndexes >>> (word * BIT_INDEX_BITS));
+            match &= RawMemory.getLong(lineAddress + (long) word * Long.BYTES)
+                    >>> (bitIndexes >>> (word * BIT_INDEX_BITS));
         }
         return match != 0;
     }
@@ -67,16 +66,16 @@ final class BloomFilter implements AutoCloseable {
     }
 
     private void addHash(long hash) {
-        long lineOffset = getLineOffset(hash);
+        long lineAddress = getLineAddress(hash);
         long bitIndexes = getBitIndexes(hash);
         for (int word = 0; word < LINE_BYTES / Long.BYTES; word++) {
-            long offset = lineOffset + (long) word * Long.BYTES;
-            bits.set(WORD, offset, bits.get(WORD, offset) | 1L << (bitIndexes >>> (word * BIT_INDEX_BITS)));
+            long address = lineAddress + (long) word * Long.BYTES;
+            RawMemory.putLong(address, RawMemory.getLong(address) | 1L << (bitIndexes >>> (word * BIT_INDEX_BITS)));
         }
     }
 
-    private long getLineOffset(long hash) {
-        return Math.unsignedMultiplyHigh(hash, lineCount) * LINE_BYTES;
+    private long getLineAddress(long hash) {
+        return bits.address() + Math.unsignedMultiplyHigh(hash, lineCount) * LINE_BYTES;
     }
 
     /** Returns eight 6-bit indexes that do not depend on the high bits of {@code hash} alone, as the line does. */

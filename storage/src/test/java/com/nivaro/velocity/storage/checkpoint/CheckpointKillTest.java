@@ -30,6 +30,7 @@ class CheckpointKillTest {
                             Path.of(System.getProperty("java.home"), "bin", "java")
                                     .toString(),
                             "--enable-native-access=ALL-UNNAMED",
+                            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
                             "-Djava.io.tmpdir=" + directory,
                             "-cp",
                             System.getProperty("java.class.path"),
