@@ -3,34 +3,55 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.processor.DeltaBatchHeader;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.MalformedDataException;
 import java.util.Arrays;
 
 /** Logs the deltas that reach an owner, in order per source. */
 final class DeltaReceiver {
     private final PartitionState state;
     private final EntryProposer proposer;
+    private final SourceProofRounds rounds;
 
     /** By source: the last delta that is applied or in an entry of this epoch. */
     private final long[] loggedSequences;
+
+    /** By source: the logged sequence number in the last subscription. */
+    private final long[] reportedSequences;
 
     DeltaReceiver(ShardContext context, PartitionState state, EntryProposer proposer) {
         this.state = state;
         this.proposer = proposer;
         loggedSequences = new long[context.getLayout().getPartitionCount()];
         Arrays.setAll(loggedSequences, state::getDeliveredSequence);
+        reportedSequences = loggedSequences.clone();
+        rounds = context.sourceProofRounds();
+        rounds.requestRound();
     }
 
-    /** Logs what is new in {@code batch}. Returns false if earlier deltas are missing. */
-    boolean receiveBatch(DeltaBatchHeader header, ByteReader batch, long nowNanos) {
+    /** Returns the sequence number after which a subscription to {@code source} continues. */
+    long reportLoggedSequence(int source) {
+        reportedSequences[source] = loggedSequences[source];
+        return loggedSequences[source];
+    }
+
+    /** Logs what is new in {@code batch}. One that comes too early is dropped, and its source sends it again. */
+    void receiveBatch(ByteReader batch, long nowNanos) {
+        DeltaBatchHeader header =
+                DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batch.getRemaining()));
         int source = header.source();
-        if (header.previousSequence() > loggedSequences[source]) {
-            return false;
+        if (source >= loggedSequences.length) {
+            throw new MalformedDataException("source partition=%d does not exist".formatted(source));
         }
-        if (header.lastSequence() > loggedSequences[source]) {
+        if (header.previousSequence() > loggedSequences[source]
+                || header.schemaVersion() > state.getSchema().getVersion()) {
+            rounds.requestRound();
+        } else if (header.lastSequence() > loggedSequences[source]) {
             proposer.addInternalCommand(entry -> state.writeDeliverCommand(batch, entry), nowNanos);
             loggedSequences[source] = header.lastSequence();
+            if (loggedSequences[source] - reportedSequences[source] > DeltaSender.MAX_UNLOGGED_DELTAS / 2) {
+                rounds.requestRound();
+            }
         }
-        return true;
     }
 
     /**

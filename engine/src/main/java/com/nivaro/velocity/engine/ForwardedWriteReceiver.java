@@ -39,9 +39,7 @@ final class ForwardedWriteReceiver {
             return;
         }
         for (long sequence = batch.readVarLong(); batch.hasRemaining(); sequence++) {
-            int length = batch.readInt();
-            body.wrap(batch.getArray(), batch.skipBytes(length), length);
-            FrameType type = FrameType.read(body);
+            FrameType type = FrameType.read(batch.readFrame(body));
             if (!type.isForwardable()) {
                 throw new MalformedDataException("frame type %s cannot be forwarded".formatted(type));
             }

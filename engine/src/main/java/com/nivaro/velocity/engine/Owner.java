@@ -20,7 +20,7 @@ final class Owner {
     private final RecordLookups lookups;
     private final RecordLatches latches;
     private final EntryProposer proposer;
-    private final DeltaSender deltaSender;
+    private final OutboxTrimmer trimmer;
     private final DeltaReceiver deltaReceiver;
     private final SchemaUpdater schemaUpdater;
     private final Backfiller backfiller;
@@ -36,14 +36,16 @@ final class Owner {
             PartitionState state,
             PartitionStorage storage,
             Checkpointer checkpointer,
+            OutboxTrimmer trimmer,
             long nowNanos) {
         host = context.host();
         this.raft = raft;
         this.state = state;
+        this.trimmer = trimmer;
         lookups = new RecordLookups(state, storage);
         latches = new RecordLatches(lookups::addWrite);
         proposer = new EntryProposer(raft, context.clock(), state.getLogTime(), nowNanos);
-        deltaSender = new DeltaSender(context, state, proposer, nowNanos);
+
         deltaReceiver = new DeltaReceiver(context, state, proposer);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
@@ -66,10 +68,6 @@ final class Owner {
 
     int getPendingWeight() {
         return pendingWeight;
-    }
-
-    DeltaSender getDeltaSender() {
-        return deltaSender;
     }
 
     DeltaReceiver getDeltaReceiver() {
@@ -97,7 +95,7 @@ final class Owner {
             nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
             digestOffset = state.getOffset() + 1;
         }
-        deltaSender.proposeTrim(nowNanos);
+        trimmer.proposeTrim(state, proposer, nowNanos);
         schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);
         return proposer.poll(nowNanos);
     }
@@ -105,7 +103,7 @@ final class Owner {
     /** Acts on the entries that were applied, after replication is polled. Returns the next deadline. */
     long poll(long nowNanos) {
         long deadline = isChangingSchema() ? Shard.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
-        deadline = Math.min(deadline, Math.min(deltaSender.poll(nowNanos), lookups.poll(nowNanos)));
+        deadline = Math.min(deadline, lookups.poll(nowNanos));
         return (lookups.hasCompleted() || schemaUpdater.canPropose(pendingWeight > 0)) && raft.canPropose()
                 ? nowNanos
                 : deadline;

@@ -9,22 +9,23 @@ enum PeerMessageType {
     REPLICATION(1),
     /** Between the replicas of one partition: the sender's wall clock. */
     CLOCK(2),
-    /** From a source's owner to a destination's owner: a batch of deltas. */
+    /** From a source's replica to a destination's owner that has subscribed: a batch of deltas. */
     DELTA_BATCH(3),
-    /** The reply to {@link #DELTA_BATCH}: destination, last committed sequence number, refused, owner. */
-    DELTA_ACKNOWLEDGEMENT(4),
-    /** From a shard to a source's replica: incarnation, round, and the destination partitions on that shard. */
+    /** From a source's follower to its owner: destinations, each with the last sequence number that it has applied. */
+    DELIVERED_DELTAS(4),
+    /**
+     * From a shard to a source's replica: incarnation, round, and each destination on that shard with its last applied
+     * sequence number, whether it subscribes, and if so its last logged one.
+     */
     SOURCE_PROOF_REQUEST(5),
     /** The reply: incarnation, round, source, its offset, and each destination with its last and trimmed sequence. */
     SOURCE_PROOF(6),
-    /** A {@link #DELTA_BATCH} that a follower passes to its owner. The follower acknowledges it, not the owner. */
-    RELAYED_DELTA_BATCH(7),
     /** From a follower to its owner: incarnation, epoch, first sequence number, and each write's type, timeout and body. */
-    FORWARDED_WRITES(8),
+    FORWARDED_WRITES(7),
     /** A reply, before the entry: incarnation, epoch, entry index, command count, and each sequence number and command. */
-    LOGGED_WRITES(9),
+    LOGGED_WRITES(8),
     /** A reply: incarnation, and the response frames of writes that were not logged, with sequence numbers as ids. */
-    REFUSED_WRITES(10);
+    REFUSED_WRITES(9);
 
     private static final PeerMessageType[] TYPES = values();
 

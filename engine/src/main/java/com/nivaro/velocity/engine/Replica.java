@@ -28,8 +28,8 @@ final class Replica implements RaftHost, AutoCloseable {
     private final TrackedStorage storage;
     private final RaftReplica raft;
     private final SourceProofResponder sourceProofResponder;
-    private final DeltaAcknowledger deltaAcknowledger;
-    private final DeltaBatchRouter deltaBatchRouter;
+    private final DeltaSender deltaSender;
+    private final OutboxTrimmer trimmer;
     private final WriteAdmission writeAdmission;
     private final WriteForwarder forwarder;
     private final ForwardedWriteReceiver forwardedWriteReceiver;
@@ -65,9 +65,9 @@ final class Replica implements RaftHost, AutoCloseable {
         forwarder = new WriteForwarder(context, partition, raft);
         forwardedWriteReceiver =
                 new ForwardedWriteReceiver(context.messenger(), partition, raft, writeAdmission::admitWrite);
-        sourceProofResponder = new SourceProofResponder(context, partition, raft);
-        deltaAcknowledger = new DeltaAcknowledger(context, partition, nowNanos);
-        deltaBatchRouter = new DeltaBatchRouter(context, partition, raft, deltaAcknowledger);
+        deltaSender = new DeltaSender(context.messenger(), context.getLayout().getPartitionCount(), nowNanos);
+        trimmer = new OutboxTrimmer(context, partition, nowNanos);
+        sourceProofResponder = new SourceProofResponder(context, partition, raft, deltaSender, trimmer);
         attachState(recovered.checkpoint().point().index(), nowNanos);
         nextSweepNanos = nowNanos;
     }
@@ -101,6 +101,10 @@ final class Replica implements RaftHost, AutoCloseable {
         return owner;
     }
 
+    OutboxTrimmer getTrimmer() {
+        return trimmer;
+    }
+
     WriteForwarder getForwarder() {
         return forwarder;
     }
@@ -115,17 +119,18 @@ final class Replica implements RaftHost, AutoCloseable {
         }
     }
 
-    void receiveDeltaBatch(int fromNodeId, boolean relayed, ByteReader batch, long nowNanos) {
-        DeltaReceiver receiver = owner != null && raft.canPropose() && writeAdmission.findLogOverload() == null
+    /** Returns null unless this replica is the owner and can log deltas now. */
+    @Nullable
+    DeltaReceiver findDeltaReceiver() {
+        return owner != null && raft.canPropose() && writeAdmission.findLogOverload() == null
                 ? owner.getDeltaReceiver()
                 : null;
-        deltaBatchRouter.routeBatch(fromNodeId, relayed, batch, state, receiver, nowNanos);
     }
 
-    void receiveDeltaAcknowledgement(int fromNodeId, ByteReader body, long nowNanos) {
-        if (owner != null) {
-            owner.getDeltaSender()
-                    .receiveAcknowledgement(fromNodeId, DeltaAcknowledgement.read(context, body), nowNanos);
+    void receiveDeltaBatch(ByteReader batch, long nowNanos) {
+        DeltaReceiver receiver = findDeltaReceiver();
+        if (receiver != null) {
+            receiver.receiveBatch(batch, nowNanos);
         }
     }
 
@@ -142,13 +147,16 @@ final class Replica implements RaftHost, AutoCloseable {
         deadline = Math.min(deadline, raft.poll(nowNanos));
         deadline = Math.min(deadline, forwarder.poll(nowNanos));
         if (owner == null && raft.canPropose() && context.clock().isKnown()) {
-            owner = new Owner(context, raft, state, storage, checkpointer, nowNanos);
+            owner = new Owner(context, raft, state, storage, checkpointer, trimmer, nowNanos);
         }
         if (owner != null) {
             writeAdmission.resumeDeferredWrites(owner);
+            forwardedWriteReceiver.sendReplies();
             deadline = Math.min(deadline, owner.poll(nowNanos));
+        } else if (!raft.isOwner() && raft.getOwnerNodeId() != NodeAddress.NO_NODE) {
+            trimmer.sendDeliveries(state, raft.getOwnerNodeId(), nowNanos);
         }
-        deadline = Math.min(deadline, deltaAcknowledger.poll(state, raft.getOwnerNodeId(), nowNanos));
+        deadline = Math.min(deadline, deltaSender.poll(state, nowNanos));
         sourceProofResponder.sendProofs(state);
         deadline = Math.min(deadline, reads.poll(nowNanos));
         if (fetchSourceNodeId != NodeAddress.NO_NODE && checkpointer.isIdle()) {

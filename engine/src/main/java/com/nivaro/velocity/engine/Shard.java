@@ -162,15 +162,14 @@ public final class Shard implements AutoCloseable {
             case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, getInputNanos());
             case CLOCK ->
                 context.clock().addSample(layout.getZoneIndex(fromNodeId), frame.readLong(), host.getMonotonicNanos());
-            case DELTA_BATCH, RELAYED_DELTA_BATCH ->
-                replica.receiveDeltaBatch(
-                        fromNodeId, type == PeerMessageType.RELAYED_DELTA_BATCH, frame, getInputNanos());
-            case DELTA_ACKNOWLEDGEMENT -> replica.receiveDeltaAcknowledgement(fromNodeId, frame, getInputNanos());
+            case DELTA_BATCH -> replica.receiveDeltaBatch(frame, getInputNanos());
+            case DELIVERED_DELTAS -> replica.getTrimmer().receiveDeliveries(frame);
             case FORWARDED_WRITES ->
                 replica.getForwardedWriteReceiver().receiveWrites(fromNodeId, frame, getInputNanos());
             case LOGGED_WRITES -> replica.getForwarder().receiveLoggedWrites(frame, getInputNanos());
             case REFUSED_WRITES -> replica.getForwarder().receiveRefusals(frame, replica.getState());
-            case SOURCE_PROOF_REQUEST -> replica.getSourceProofResponder().receiveRequest(fromNodeId, frame);
+            case SOURCE_PROOF_REQUEST ->
+                replica.getSourceProofResponder().receiveRequest(fromNodeId, frame, getInputNanos());
             case SOURCE_PROOF ->
                 context.sourceProofRounds()
                         .receiveProof(context, fromNodeId, frame, replicasByPartition, getInputNanos());
@@ -253,11 +252,11 @@ public final class Shard implements AutoCloseable {
             updateMeasurements(nowNanos);
             nextClockNanos = getNextMultiple(nowNanos, CLOCK_INTERVAL_NANOS);
         }
-        long deadline = Math.min(nextClockNanos, context.sourceProofRounds().poll(replicas, nowNanos));
+        long deadline = nextClockNanos;
         for (Replica replica : replicas) {
             deadline = Math.min(deadline, replica.poll(nowNanos));
         }
-        return deadline;
+        return Math.min(deadline, context.sourceProofRounds().poll(replicas, nowNanos));
     }
 
     /** Returns the known owners of this shard's partitions. */

@@ -16,20 +16,31 @@ final class SourceProofResponder {
     private final ShardContext context;
     private final int partition;
     private final RaftReplica raft;
+    private final DeltaSender deltaSender;
+    private final OutboxTrimmer trimmer;
     private final ArrayDeque<ProofRequest> requests = new ArrayDeque<>();
 
-    SourceProofResponder(ShardContext context, int partition, RaftReplica raft) {
+    SourceProofResponder(
+            ShardContext context, int partition, RaftReplica raft, DeltaSender deltaSender, OutboxTrimmer trimmer) {
         this.context = context;
         this.partition = partition;
         this.raft = raft;
+        this.deltaSender = deltaSender;
+        this.trimmer = trimmer;
     }
 
-    void receiveRequest(int fromNodeId, ByteReader body) {
+    void receiveRequest(int fromNodeId, ByteReader body, long nowNanos) {
         long incarnation = body.readLong();
         long round = body.readLong();
         int[] destinations = new int[body.readCount()];
         for (int index = 0; index < destinations.length; index++) {
             destinations[index] = context.readPartition(body);
+            trimmer.recordDelivery(destinations[index], body.readVarLong());
+            if (body.readBoolean()) {
+                deltaSender.renewSubscription(destinations[index], fromNodeId, body.readVarLong(), nowNanos);
+            } else {
+                deltaSender.cancelSubscription(destinations[index], fromNodeId);
+            }
         }
         if (destinations.length == 0) {
             throw new MalformedDataException("a source proof request names no destination");

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.Arrays;
@@ -9,19 +10,23 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Asks every partition's replica in this zone how many deltas it has produced for the partitions of this shard. While
- * that replica is silent, because it is down or has moved, one of the others is asked too. A round's number is the
- * monotonic instant at which it started.
+ * Asks every partition's replica in this zone how many deltas it has produced for the partitions of this shard, and
+ * subscribes this shard's owners to those deltas. While that replica is silent or lags, one of the others is asked too.
+ * A round's number is the monotonic instant at which it started.
  */
 final class SourceProofRounds {
     /** A round costs a message for each source, and an entry in it for each destination. */
     private static final int ENTRIES_PER_MESSAGE = 16;
 
     /** Bounds the share of a shard's time that requested rounds take, whatever the partition count. */
-    private static final int ENTRIES_PER_MILLISECOND = 1000;
+    private static final long INTERVAL_NANOS_PER_ENTRY = Integer.getInteger("x.entry", 1000);
 
-    private static final long BACKGROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    static final long BACKGROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    /** A later answer counts as silence, so that a lagging replica does not hold up the deltas of all zones. */
+    private static final long MAX_ANSWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long ANSWERED = Long.MAX_VALUE;
 
     private final LayoutHolder layoutHolder;
@@ -60,9 +65,7 @@ final class SourceProofRounds {
             return Shard.NO_DEADLINE;
         }
         int entryCount = unansweredRounds.length * (ENTRIES_PER_MESSAGE + replicas.size());
-        requestedIntervalNanos = Math.min(
-                TimeUnit.MILLISECONDS.toNanos(Math.ceilDiv(entryCount, ENTRIES_PER_MILLISECOND)),
-                BACKGROUND_INTERVAL_NANOS);
+        requestedIntervalNanos = Math.min(entryCount * INTERVAL_NANOS_PER_ENTRY, BACKGROUND_INTERVAL_NANOS);
         if (nowNanos >= getNextStartNanos()) {
             lastStartNanos = nowNanos;
             requested = false;
@@ -73,7 +76,8 @@ final class SourceProofRounds {
                 NodeAddress zoneReplica = layout.getReplicas(source).get(zoneIndex);
                 sendRequest(zoneReplica.id(), source, replicas);
                 unansweredRounds[source] = Math.min(unansweredRounds[source], nowNanos);
-                if (nowNanos - unansweredRounds[source] > SILENCE_TIMEOUT_NANOS) {
+                if (nowNanos - unansweredRounds[source] > SILENCE_TIMEOUT_NANOS
+                        || !messenger.isWritable(zoneReplica.id())) {
                     List<NodeAddress> others = layout.getHolders(source).stream()
                             .filter(node -> !node.equals(zoneReplica))
                             .toList();
@@ -101,7 +105,8 @@ final class SourceProofRounds {
         long round = body.readLong();
         int source = context.readPartition(body);
         long sourceOffset = body.readVarLong();
-        if (context.getLayout().getReplicas(source).get(zoneIndex).id() == fromNodeId) {
+        if (context.getLayout().getReplicas(source).get(zoneIndex).id() == fromNodeId
+                && nowNanos - round <= MAX_ANSWER_DELAY_NANOS) {
             unansweredRounds[source] = ANSWERED;
         }
         while (body.hasRemaining()) {
@@ -120,8 +125,18 @@ final class SourceProofRounds {
                 .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, toNodeId, source)
                 .writeLong(incarnation)
                 .writeLong(lastStartNanos)
-                .writeList(destinations, (destination, writer) -> writer.writeVarLong(destination.getPartition()));
+                .writeList(destinations, (destination, writer) -> writeProgress(destination, source, writer));
         messenger.endMessage();
+    }
+
+    private static void writeProgress(Replica destination, int source, ByteWriter writer) {
+        DeltaReceiver receiver = destination.findDeltaReceiver();
+        writer.writeVarLong(destination.getPartition())
+                .writeVarLong(destination.getState().getDeliveredSequence(source))
+                .writeBoolean(receiver != null);
+        if (receiver != null) {
+            writer.writeVarLong(receiver.reportLoggedSequence(source));
+        }
     }
 
     private long getNextStartNanos() {

@@ -95,8 +95,7 @@ final class WriteForwarder {
         }
         ByteReader response = new ByteReader();
         while (body.hasRemaining()) {
-            int length = body.readInt();
-            FrameType.read(response.wrap(body.getArray(), body.skipBytes(length), length));
+            FrameType.read(body.readFrame(response));
             long sequence = response.readVarLong();
             ErrorCode code = ErrorCode.fromWireCode(response.readByte());
             String message = response.readString();

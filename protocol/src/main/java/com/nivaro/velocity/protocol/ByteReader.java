@@ -60,7 +60,7 @@ public final class ByteReader {
     /** Advances by {@code length} bytes and returns the index of the first. */
     public int skipBytes(int length) {
         if (length < 0 || length > limit - offset) {
-            throw new MalformedDataException("expected %d bytes, but %d remain".formatted(length, limit - offset));
+            throw createTruncationError(length, limit - offset);
         }
         offset += length;
         return offset - length;
@@ -68,7 +68,10 @@ public final class ByteReader {
 
     /** Returns the next byte as a value from 0 to 255. */
     public int readByte() {
-        return array[skipBytes(1)] & 0xFF;
+        if (offset >= limit) {
+            throw createTruncationError(1, 0);
+        }
+        return array[offset++] & 0xFF;
     }
 
     public boolean readBoolean() {
@@ -85,16 +88,8 @@ public final class ByteReader {
 
     /** Reads an unsigned LEB128 integer. Only the shortest form is valid, so equal values have equal bytes. */
     public long readVarLong() {
-        int next = readByte();
-        long value = next & 0x7F;
-        for (int shift = 7; next >= 0x80; shift += 7) {
-            next = readByte();
-            if (next == 0 || (shift == 63 && next > 1)) {
-                throw new MalformedDataException("variable-length integer is padded or exceeds 64 bits");
-            }
-            value |= (long) (next & 0x7F) << shift;
-        }
-        return value;
+        int first = readByte();
+        return first < 0x80 ? first : readContinuationBytes(first & 0x7F);
     }
 
     /** Reads an unsigned LEB128 integer of at most {@link Integer#MAX_VALUE}. */
@@ -130,6 +125,12 @@ public final class ByteReader {
         return List.copyOf(elements);
     }
 
+    /** Advances past a frame with a 4-byte length prefix, and returns {@code frame} wrapped around its content. */
+    public ByteReader readFrame(ByteReader frame) {
+        int length = readInt();
+        return frame.wrap(array, skipBytes(length), length);
+    }
+
     public byte[] readBytes(int length) {
         int start = skipBytes(length);
         return Arrays.copyOfRange(array, start, start + length);
@@ -148,5 +149,30 @@ public final class ByteReader {
         if (hasRemaining()) {
             throw new MalformedDataException("%d unexpected trailing bytes".formatted(getRemaining()));
         }
+    }
+
+    private long readContinuationBytes(long lowBits) {
+        byte[] bytes = array;
+        long value = lowBits;
+        int index = offset;
+        int shift = 0;
+        int next;
+        do {
+            if (index >= limit) {
+                throw createTruncationError(1, 0);
+            }
+            next = bytes[index++];
+            shift += 7;
+            value |= (long) (next & 0x7F) << shift;
+        } while (next < 0 && shift < 63);
+        if (next == 0 || (shift == 63 && next != 1)) {
+            throw new MalformedDataException("variable-length integer is padded or exceeds 64 bits");
+        }
+        offset = index;
+        return value;
+    }
+
+    private static MalformedDataException createTruncationError(int expectedBytes, int remainingBytes) {
+        return new MalformedDataException("expected %d bytes, but %d remain".formatted(expectedBytes, remainingBytes));
     }
 }

@@ -5,7 +5,7 @@ public record Hello(Role role, int shardIndex) {
     public static final int PROTOCOL_VERSION = 1;
 
     /** Messages between nodes change without affecting clients. */
-    private static final int PEER_PROTOCOL_VERSION = 2;
+    private static final int PEER_PROTOCOL_VERSION = 3;
 
     private static final int MAGIC = 0x594C4556;
 
@@ -24,6 +24,15 @@ public record Hello(Role role, int shardIndex) {
             this.code = code;
         }
 
+        private static Role fromCode(int code) {
+            for (Role role : values()) {
+                if (role.code == code) {
+                    return role;
+                }
+            }
+            throw new MalformedDataException("unknown connection role %d".formatted(code));
+        }
+
         private int getVersion() {
             return this == PEER ? PEER_PROTOCOL_VERSION : PROTOCOL_VERSION;
         }
@@ -35,8 +44,8 @@ public record Hello(Role role, int shardIndex) {
             throw new MalformedDataException("the first frame does not belong to the Velocity protocol");
         }
         int version = reader.readVarInt();
-        int roleCode = reader.readByte();
-        int expectedVersion = (roleCode == Role.PEER.code ? Role.PEER : Role.CLIENT).getVersion();
+        Role role = Role.fromCode(reader.readByte());
+        int expectedVersion = role.getVersion();
         if (version != expectedVersion) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
@@ -44,12 +53,7 @@ public record Hello(Role role, int shardIndex) {
                             .formatted(version, expectedVersion));
         }
 
-        for (Role role : Role.values()) {
-            if (role.code == roleCode) {
-                return new Hello(role, reader.readVarInt());
-            }
-        }
-        throw new MalformedDataException("unknown connection role %d".formatted(roleCode));
+        return new Hello(role, reader.readVarInt());
     }
 
     public void write(ByteWriter writer) {

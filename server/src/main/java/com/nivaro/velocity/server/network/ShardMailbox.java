@@ -38,9 +38,9 @@ final class ShardMailbox {
         queuedBytes.addAndGet(-frames.length);
         ByteReader reader = new ByteReader(frames);
         while (reader.hasRemaining()) {
-            int length = reader.readInt();
+
             try {
-                receiver.accept(frame.wrap(frames, reader.skipBytes(length), length));
+                receiver.accept(reader.readFrame(frame));
             } catch (MalformedDataException exception) {
                 // A shard forwards a peer's frame without validating its body.
                 LOGGER.warn("dropping an invalid forwarded frame: {}", exception.getMessage());
