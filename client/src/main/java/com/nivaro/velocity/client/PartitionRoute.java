@@ -20,23 +20,17 @@ final class PartitionRoute {
     private static final long NOT_LAGGING = Long.MIN_VALUE;
     private static final int MAX_RETRIES_AT_FORMER_OWNER = 3;
 
-    /**
-     * After a failure of this zone's replica, its share of the writes rises from none to all within this time. A node that
-     * has restarted or is overloaded then delays few of them.
-     */
-    private static final long FORWARDING_RAMP_NANOS = TimeUnit.SECONDS.toNanos(10);
-
     /** In the order of {@link ClusterLayout#getHolders}, so the current replicas, which serve reads, come first. */
     private Connection[] connections = {};
 
-    private final int localIndex;
+    private final int localIndex; private final ForwardingRamp forwardingRamp = new ForwardingRamp(System.nanoTime());
 
     /** By read class and replica: when to probe a lagging replica next. */
     private final long[] probeNanos = new long[READ_CLASS_COUNT * REPLICA_COUNT];
 
     private int ownerIndex = Request.NONE;
     private long ownerEpoch = -1;
-    private long localFailureNanos = System.nanoTime() - FORWARDING_RAMP_NANOS;
+    
 
     PartitionRoute(int localIndex) {
         this.localIndex = localIndex;
@@ -67,7 +61,8 @@ final class PartitionRoute {
     void setConnections(Connection[] newConnections) {
         if (!Arrays.equals(connections, newConnections)) {
             int ownerNodeId = ownerIndex == Request.NONE ? NodeAddress.NO_NODE : connections[ownerIndex].getNodeId();
-            connections = newConnections;
+            if (connections.length > 0 && connections[localIndex].getNodeId() != newConnections[localIndex].getNodeId()) { forwardingRamp.recordMove(System.nanoTime()); }
+connections = newConnections;
             ownerIndex = findIndex(ownerNodeId);
         }
     }
@@ -95,7 +90,7 @@ final class PartitionRoute {
     /** Sends writes straight to the owner for a while, if the replica at {@code index} is the one that forwards them. */
     void recordWriteFailure(int index, long nowNanos) {
         if (index == localIndex) {
-            localFailureNanos = nowNanos;
+            forwardingRamp.recordFailure(nowNanos);
         }
     }
 
@@ -110,9 +105,10 @@ final class PartitionRoute {
      * Otherwise returns the owner; or each replica in turn if it is unknown or keeps denying its ownership.
      */
     int chooseWriteIndex(Request<?> request, long nowNanos) {
-        if (request.triedMask == 0
+        if (connections[localIndex].isFailing()) { forwardingRamp.recordFailure(nowNanos); }
+if (request.triedMask == 0
                 && request.type.isForwardable()
-                && ThreadLocalRandom.current().nextDouble() * FORWARDING_RAMP_NANOS < nowNanos - localFailureNanos
+                && ThreadLocalRandom.current().nextDouble() < forwardingRamp.getShare(nowNanos)
                 && connections[localIndex].isResponsive()) {
             return localIndex;
         }
