@@ -95,12 +95,14 @@ final class Connection {
         return ready && channel != null && channel.isWritable();
     }
 
-    
     boolean isResponsive() {
-        return isWritable() && !isFailing(); }
+        return isWritable() && !isFailing();
+    }
 
-/** Returns whether the last socket has failed, or this one has left a PING unanswered. */
-boolean isFailing() { return failureCount > 0 || (probing && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS); }
+    /** Returns whether the last socket has failed, or this one has left a PING unanswered. */
+    boolean isFailing() {
+        return failureCount > 0 || (probing && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS);
+    }
 
     /** Returns whether several sockets in a row have failed. A single failure also happens to a node that is up. */
     boolean hasFailed() {

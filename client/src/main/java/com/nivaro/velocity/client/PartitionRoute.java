@@ -23,14 +23,14 @@ final class PartitionRoute {
     /** In the order of {@link ClusterLayout#getHolders}, so the current replicas, which serve reads, come first. */
     private Connection[] connections = {};
 
-    private final int localIndex; private final ForwardingRamp forwardingRamp = new ForwardingRamp(System.nanoTime());
+    private final int localIndex;
+    private final ForwardingRamp forwardingRamp = new ForwardingRamp(System.nanoTime());
 
     /** By read class and replica: when to probe a lagging replica next. */
     private final long[] probeNanos = new long[READ_CLASS_COUNT * REPLICA_COUNT];
 
     private int ownerIndex = Request.NONE;
     private long ownerEpoch = -1;
-    
 
     PartitionRoute(int localIndex) {
         this.localIndex = localIndex;
@@ -61,8 +61,11 @@ final class PartitionRoute {
     void setConnections(Connection[] newConnections) {
         if (!Arrays.equals(connections, newConnections)) {
             int ownerNodeId = ownerIndex == Request.NONE ? NodeAddress.NO_NODE : connections[ownerIndex].getNodeId();
-            if (connections.length > 0 && connections[localIndex].getNodeId() != newConnections[localIndex].getNodeId()) { forwardingRamp.recordMove(System.nanoTime()); }
-connections = newConnections;
+            if (connections.length > 0
+                    && connections[localIndex].getNodeId() != newConnections[localIndex].getNodeId()) {
+                forwardingRamp.recordMove(System.nanoTime());
+            }
+            connections = newConnections;
             ownerIndex = findIndex(ownerNodeId);
         }
     }
@@ -105,8 +108,10 @@ connections = newConnections;
      * Otherwise returns the owner; or each replica in turn if it is unknown or keeps denying its ownership.
      */
     int chooseWriteIndex(Request<?> request, long nowNanos) {
-        if (connections[localIndex].isFailing()) { forwardingRamp.recordFailure(nowNanos); }
-if (request.triedMask == 0
+        if (connections[localIndex].isFailing()) {
+            forwardingRamp.recordFailure(nowNanos);
+        }
+        if (request.triedMask == 0
                 && request.type.isForwardable()
                 && ThreadLocalRandom.current().nextDouble() < forwardingRamp.getShare(nowNanos)
                 && connections[localIndex].isResponsive()) {

@@ -11,8 +11,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class DeltaSender {
     /** With many partitions, deltas wait for up to the maximum, so that one message carries several. */
-    private static final long SEND_INTERVAL_NANOS_PER_PARTITION =
-            TimeUnit.MICROSECONDS.toNanos(Integer.getInteger("x.send", 20));
+    private static final long SEND_INTERVAL_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(20);
 
     private static final long MAX_SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long RETRANSMISSION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);

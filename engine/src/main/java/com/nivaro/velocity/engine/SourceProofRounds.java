@@ -19,7 +19,7 @@ final class SourceProofRounds {
     private static final int ENTRIES_PER_MESSAGE = 16;
 
     /** Bounds the share of a shard's time that requested rounds take, whatever the partition count. */
-    private static final long INTERVAL_NANOS_PER_ENTRY = Integer.getInteger("x.entry", 1000);
+    private static final long INTERVAL_NANOS_PER_ENTRY = 1000;
 
     static final long BACKGROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

@@ -128,6 +128,11 @@ public final class ClusterLayout {
         return version;
     }
 
+    /** Leaves three eighths of a node's CPUs to the log, lookups, checkpoints and the collector. */
+    public static int computeShardCpuCount(int cpuCount) {
+        return cpuCount * 5 / 8;
+    }
+
     public int getPartitionCount() {
         return placements.size() - 1;
     }

@@ -44,6 +44,9 @@ final class FollowerProgress {
     private long sentDurableIndex;
     private long lastSendNanos;
 
+    /** When every available entry had last been sent. */
+    private long drainedNanos;
+
     FollowerProgress(ReplicaContext context, int nodeId) {
         this.context = context;
         this.nodeId = nodeId;
@@ -100,8 +103,11 @@ final class FollowerProgress {
         return penalty;
     }
 
+    /** A handover stops all writes until its target has the whole log, so the target must be near the end of it. */
     boolean canTakeOver() {
-        return isEligible && isResponsive();
+        return isEligible
+                && isResponsive()
+                && context.activeNanos - drainedNanos <= 2 * context.options.heartbeatNanos();
     }
 
     /**
@@ -156,6 +162,9 @@ final class FollowerProgress {
     long sendAppend(int flags, long durableIndex, boolean isQuorumWithOwner) {
         long nowNanos = context.nowNanos;
         EntryBatch batch = takeBatch();
+        if (nextIndex > getMaxIndex()) {
+            drainedNanos = context.activeNanos;
+        }
         boolean enablesCommit = isQuorumWithOwner
                 && Math.min(durableIndex, nextIndex - 1) > Math.max(sentDurableIndex, sentCommitIndex);
         if (batch == null
@@ -202,7 +211,10 @@ final class FollowerProgress {
     private boolean canSendEntries() {
         return nextIndex <= getMaxIndex()
                 && !isPaused
-                && inFlightBytes < context.options.sizeLimits().getInFlightBytes(mask == 0)
+                && inFlightBytes
+                        < context.options
+                                .sizeLimits()
+                                .getInFlightBytes(mask == 0 || nextIndex < log.getFirstMemoryIndex())
                 && !loader.isMissing(nextIndex)
                 && context.host.isWritable(nodeId);
     }

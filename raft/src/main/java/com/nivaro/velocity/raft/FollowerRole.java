@@ -89,7 +89,7 @@ final class FollowerRole {
             return;
         }
         context.rounds.startPiggybackedRound(context.nowNanos);
-        boolean isEligible = context.isHealthy() && backlogBytes <= limits.inFlightBytes();
+        boolean isEligible = context.isHealthy() && backlogBytes <= limits.applyBytes();
         int flags = (isUrgent ? Acknowledgement.URGENT : 0)
                 | (rejectionHint != null ? Acknowledgement.REJECTED : 0)
                 | (context.isVerified ? Acknowledgement.VERIFIED : 0)

@@ -37,15 +37,22 @@ public record RaftOptions(
      * @param backlogBytes unapplied entries at which a follower asks the owner to pause
      */
     public record SizeLimits(int batchBytes, int inFlightBytes, int applyBytes, int tailBytes, int backlogBytes) {
-        /** A learner catches up in smaller steps, so that the other partitions of its shard and disk wait less. */
-        private static final int LEARNER_DIVISOR = 4;
+        // A replica catches up in small steps, so that the other partitions of its shard and disk wait less.
+        private static final int CATCH_UP_IN_FLIGHT_DIVISOR = 8;
+        private static final int CATCH_UP_APPLY_DIVISOR = 32;
 
-        int getInFlightBytes(boolean isLearner) {
-            return isLearner ? Math.ceilDiv(inFlightBytes, LEARNER_DIVISOR) : inFlightBytes;
+        /** Steps grow with the time between polls, which leaves the replica about a quarter of a busy shard. */
+        private static final int CATCH_UP_NANOS_PER_BYTE = 80;
+
+        int getInFlightBytes(boolean isCatchingUp) {
+            return isCatchingUp ? Math.ceilDiv(inFlightBytes, CATCH_UP_IN_FLIGHT_DIVISOR) : inFlightBytes;
         }
 
-        int getApplyBytes(boolean isLearner) {
-            return isLearner ? Math.ceilDiv(applyBytes, LEARNER_DIVISOR) : applyBytes;
+        int getCatchUpApplyBytes(long pollIntervalNanos) {
+            return Math.clamp(
+                    pollIntervalNanos / CATCH_UP_NANOS_PER_BYTE,
+                    Math.ceilDiv(applyBytes, CATCH_UP_APPLY_DIVISOR),
+                    applyBytes);
         }
     }
 

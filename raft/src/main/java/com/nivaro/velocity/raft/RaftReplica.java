@@ -37,6 +37,7 @@ public final class RaftReplica {
     private final LogCopy logCopy;
     private FollowerRole follower;
     private @Nullable OwnerRole owner;
+    private long lastApplyNanos;
     private long deadlineNanos;
 
     /** Creates a replica whose state is at {@code checkpoint}. Each start needs a new {@code randomSeed}. */
@@ -438,7 +439,12 @@ public final class RaftReplica {
     }
 
     private void applyCommittedEntries() {
-        long remainingBytes = context.options.sizeLimits().getApplyBytes(context.getOwnMask() == 0);
+        RaftOptions.SizeLimits limits = context.options.sizeLimits();
+        boolean isCatchingUp =
+                owner == null && getFreshInstantNanos() < context.nowNanos - context.options.electionTimeoutNanos();
+        long remainingBytes =
+                isCatchingUp ? limits.getCatchUpApplyBytes(context.nowNanos - lastApplyNanos) : limits.applyBytes();
+        lastApplyNanos = context.nowNanos;
         while (log.getAppliedIndex() < log.getCommitIndex() && !context.checkpoints.isFetching()) {
             if (remainingBytes <= 0) {
                 context.requestPoll();

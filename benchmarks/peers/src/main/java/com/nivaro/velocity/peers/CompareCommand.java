@@ -60,7 +60,7 @@ public final class CompareCommand implements Callable<Integer> {
         Files.writeString(resultFile, StepResult.CSV_HEADER + "\n");
         List<String> failedRuns = new ArrayList<>();
         CpuSet allCpus = CpuSet.getAllowedCpus();
-        try (IdlePoller _ = options.pollsIdleCpus ? new IdlePoller(allCpus) : null) {
+        try (IdlePoller _ = options.pollsIdleCpus ? new IdlePoller() : null) {
             for (int round = 1; round <= options.roundCount; round++) {
                 for (SystemName system : options.systems) {
                     if (!runSystem(system, round, resultFile)) {

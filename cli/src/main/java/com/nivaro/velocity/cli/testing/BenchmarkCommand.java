@@ -7,6 +7,7 @@ import com.nivaro.velocity.testkit.cluster.ClusterPlan;
 import com.nivaro.velocity.testkit.cluster.ClusterSettings;
 import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
 import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.load.LoadOptions;
@@ -87,13 +88,14 @@ public final class BenchmarkCommand implements Callable<Integer> {
         List<Workload> workloads = rates.isEmpty()
                 ? List.of(workloadOptions.loadWorkload(null))
                 : rates.stream().map(workloadOptions::loadWorkload).toList();
-        CpuSet allCpus = CpuSet.getAllowedCpus();
+
         Path parentDirectory = Objects.requireNonNullElse(
                 dataDirectory, Installation.findInstallation().getDefaultDataDirectory());
         List<Result> results = new ArrayList<>();
         String setup;
         try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory);
-                IdlePoller _ = pollsIdleCpus ? new IdlePoller(allCpus) : null) {
+                IdlePoller _ = pollsIdleCpus ? new IdlePoller() : null) {
+            CpuSet allCpus = CpuSet.getAllowedCpus();
             LocalCluster cluster = temporaryCluster.startCluster(resolveSettings(allCpus));
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
             toolCpus.clients().pinCurrentProcess();
@@ -141,17 +143,19 @@ public final class BenchmarkCommand implements Callable<Integer> {
         ResourceMonitor monitor = new ResourceMonitor(cluster, workload.rate());
         LoadOptions options = cluster.createLoadOptions(System.out).withSenderCpus(senderCpus);
         try (LoadRun run = LoadRun.start(workload, options)) {
-            cluster.getNodes().stream()
-                    .filter(node ->
-                            killsZone && node.zone().equals(cluster.getZones().getLast()))
-                    .forEach(node -> cluster.killNode(node.id()));
+            List<LocalNode> survivors = new ArrayList<>();
+            for (LocalNode node : cluster.getNodes()) {
+                if (killsZone && node.zone().equals(cluster.getZones().getLast())) {
+                    cluster.killNode(node.id());
+                } else {
+                    survivors.add(node);
+                }
+            }
             run.awaitMeasurementStart();
             monitor.recordSamples(workload.duration());
             run.awaitTrafficEnd();
-            if (!killsZone) {
-                // Reports a node that crashed, with its log, before the directory is deleted.
-                cluster.waitUntilServing();
-            }
+            // Reports a node that crashed, with its log, before the directory is deleted.
+            cluster.waitUntilServing(survivors);
             LoadReport report = run.awaitReport();
             System.out.printf("%n%s%n%s", monitor.formatSamples(), report.toTable());
             return new Result(report, monitor.getMicrosPerAuthorization());

@@ -168,10 +168,10 @@ public record NodeConfig(
         return resolved;
     }
 
-    /** Leaves three eighths of the CPUs to the log, lookups, checkpoints and the collector, and no shard empty. */
+    /** Leaves no shard without a partition to own. */
     private static int computeDefaultShardCount(ClusterLayout layout, int nodeId) {
         int usableCount = Math.ceilDiv(layout.getPartitions(nodeId, 0, 1).size(), ClusterLayout.ZONE_COUNT);
-        int cpuShare = Runtime.getRuntime().availableProcessors() * 5 / 8;
+        int cpuShare = ClusterLayout.computeShardCpuCount(Runtime.getRuntime().availableProcessors());
         return Math.clamp(Math.min(cpuShare, usableCount), 1, MAX_DEFAULT_SHARD_COUNT);
     }
 

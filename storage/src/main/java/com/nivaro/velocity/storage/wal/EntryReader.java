@@ -10,7 +10,6 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,16 +22,19 @@ import org.slf4j.LoggerFactory;
 final class EntryReader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryReader.class);
     private static final int QUEUE_CAPACITY = 16_384;
-    private static final int DIRECT_READ_AHEAD_BYTES = 256 << 10;
+    private static final int CACHE_BYTES = 256 << 20;
 
     private final SegmentManager segments;
-    private final ExecutorService executor;
+    private final ThreadPoolExecutor executor;
+    private final SegmentCache cache = new SegmentCache(CACHE_BYTES);
     private final FileWindow window = new FileWindow();
 
     EntryReader(SegmentManager segments, ThreadFactory threadFactory) {
         this.segments = segments;
         executor = new ThreadPoolExecutor(
                 1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(QUEUE_CAPACITY), threadFactory);
+        // A thread that a shard starts would inherit its CPU affinity.
+        executor.prestartCoreThread();
     }
 
     /** Passes the readable prefix of the requested entries to {@code callback}, on any thread. */
@@ -67,22 +69,26 @@ final class EntryReader implements AutoCloseable {
     private void readFromSegment(int partition, long firstIndex, List<Location> locations, List<LogEntry> entries)
             throws IOException {
         int segmentNumber = locations.get(entries.size()).segmentNumber();
+        // In this order, because a segment can grow until it is sealed.
+        boolean sealed = segments.isSealed(segmentNumber);
         Segment segment = segments.findSegment(segmentNumber);
         if (segment == null) {
             throw new NoSuchFileException("segment " + segmentNumber);
         }
-        // Partitions are interleaved, so the page cache saves reading a segment once for each. It is not coherent
-        // with concurrent direct writes, though, so the active segment is read directly.
-        boolean sealed = segments.isSealed(segmentNumber);
-        try (FileChannel channel = sealed
-                ? FileChannel.open(segment.path(), StandardOpenOption.READ)
-                : DirectFiles.openDirect(segment.path(), StandardOpenOption.READ)) {
+
+        try (FileChannel channel = DirectFiles.openDirect(segment.path(), StandardOpenOption.READ)) {
             for (Location location : locations.subList(entries.size(), locations.size())) {
                 if (location.segmentNumber() != segmentNumber) {
                     return;
                 }
-                WalRecord record = WalRecord.read(window.readRange(
-                        channel, location.offset(), location.length(), sealed ? 0 : DIRECT_READ_AHEAD_BYTES));
+                WalRecord record = WalRecord.read(
+                        sealed
+                                ? cache.readRange(segment, channel, location.offset(), location.length())
+                                : window.readRange(
+                                        channel,
+                                        location.offset(),
+                                        location.length(),
+                                        DirectFiles.BACKGROUND_REQUEST_BYTES));
                 if (record == null
                         || record.type() != WalRecord.ENTRY
                         || record.partition() != partition

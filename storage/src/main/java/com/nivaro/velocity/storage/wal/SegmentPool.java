@@ -25,8 +25,8 @@ final class SegmentPool {
     private static final String FREE_SUFFIX = ".free";
     private static final int FIRST_SEGMENT_BYTES = 1 << 20;
     private static final int SEGMENT_GROWTH_FACTOR = 4;
-    private static final int FILL_CHUNK_BYTES = 1 << 20;
-    private static final long FILL_PAUSE_NANOS = 2_000_000;
+    private static final int FILL_CHUNK_BYTES = DirectFiles.BACKGROUND_REQUEST_BYTES;
+    private static final long FILL_PAUSE_NANOS = 500_000;
 
     private record FreeFile(Path path, long sizeBytes) {}
 

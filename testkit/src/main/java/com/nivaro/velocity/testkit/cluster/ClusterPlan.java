@@ -55,9 +55,9 @@ public record ClusterPlan(
                     "nodes=%d must be a multiple of 3, the number of zones".formatted(nodeCount));
         }
         int cpusPerNode = requireNonNullElse(settings.cpusPerNode(), 0);
-        // A pinned node leaves three eighths of its CPUs to I/O threads and the collector. Others share the machine.
+        // Nodes that are not pinned share the machine.
         int defaultShardCount = cpusPerNode > 0
-                ? cpusPerNode * 5 / 8
+                ? ClusterLayout.computeShardCpuCount(cpusPerNode)
                 : Math.min(4, Runtime.getRuntime().availableProcessors() / 5);
         int shardCount = requireNonNullElse(settings.shardCount(), Math.clamp(defaultShardCount, 1, MAX_SHARD_COUNT));
         return new ClusterPlan(

@@ -172,7 +172,7 @@ public final class LocalCluster {
         waitUntilServing(getNodes());
     }
 
-    void waitUntilServing(List<LocalNode> nodes) {
+    public void waitUntilServing(List<LocalNode> nodes) {
         launcher.waitUntilServing(nodes, new ReadinessProbe(getAuthority()));
     }
 

@@ -10,10 +10,10 @@ import com.nivaro.velocity.testkit.os.CpuSet;
  * @param senders {@link CpuSet#UNPINNED} if the senders share the clients' CPUs
  */
 public record ToolCpus(CpuSet delayLine, CpuSet senders, CpuSet clients) {
-    private static final int MIN_CLIENT_CPU_COUNT = 5;
+    private static final int MIN_CLIENT_CPU_COUNT = 4;
 
-    /** Thousands of connections need two delay line threads per zone, and eight CPUs for their clients. */
-    private static final int MIN_CPU_COUNT_FOR_TWO_QUEUES = 17;
+    /** Thousands of connections need two delay line threads per zone, and seven CPUs for their clients. */
+    private static final int MIN_CPU_COUNT_FOR_TWO_QUEUES = 16;
 
     public static ToolCpus divideCpus(CpuSet cpus) {
         int zoneCount = ClusterLayout.ZONE_COUNT;

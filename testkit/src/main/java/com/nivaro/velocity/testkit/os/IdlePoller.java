@@ -14,7 +14,14 @@ import java.util.List;
 public final class IdlePoller implements AutoCloseable {
     private final Process process;
 
-    public IdlePoller(CpuSet cpus) {
+    /**
+     * Also moves this process off its last CPU, which may halt: requests stall for 10 ms and more while no virtual CPU
+     * is idle ({@code journal/zone-lab.md}).
+     */
+    public IdlePoller() {
+        CpuSet allowedCpus = CpuSet.getAllowedCpus();
+        CpuSet cpus = allowedCpus.getSubset(0, allowedCpus.getCount() - 1);
+        cpus.pinCurrentProcess();
         List<String> command = new ArrayList<>(List.of("setsid", "chrt", "--idle", "0"));
         command.addAll(Programs.createJavaCommand(
                 List.of("-XX:+UseSerialGC", "-Xmx16m", "--enable-native-access=ALL-UNNAMED"),
