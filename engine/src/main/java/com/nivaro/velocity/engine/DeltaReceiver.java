@@ -34,7 +34,7 @@ final class DeltaReceiver {
         return loggedSequences[source];
     }
 
-    /** Logs what is new in {@code batch}. One that comes too early is dropped, and its source sends it again. */
+    /** Logs what is new in {@code batch}. One that follows a gap or has a newer schema is dropped, and sent again. */
     void receiveBatch(ByteReader batch, long nowNanos) {
         DeltaBatchHeader header =
                 DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batch.getRemaining()));

@@ -27,6 +27,9 @@ final class DeltaSender {
         long lastProgressNanos;
         long expiryNanos;
 
+        /** After a retransmission, one batch is outstanding until the destination has logged it. */
+        boolean isProbing;
+
         Subscription(int nodeId) {
             this.nodeId = nodeId;
         }
@@ -60,8 +63,11 @@ final class DeltaSender {
         if (loggedSequence > subscription.loggedSequence) {
             subscription.sentSequence = Math.max(subscription.sentSequence, loggedSequence);
             subscription.lastProgressNanos = nowNanos;
-        } else if (nowNanos - subscription.lastProgressNanos > RETRANSMISSION_TIMEOUT_NANOS) {
+            subscription.isProbing = false;
+        } else if (subscription.sentSequence > loggedSequence
+                && nowNanos - subscription.lastProgressNanos > RETRANSMISSION_TIMEOUT_NANOS) {
             subscription.sentSequence = loggedSequence;
+            subscription.isProbing = true;
         }
         subscription.loggedSequence = loggedSequence;
         subscription.expiryNanos = nowNanos + SUBSCRIPTION_TIMEOUT_NANOS;
@@ -96,7 +102,8 @@ final class DeltaSender {
     private boolean canSend(PartitionState state, int destination, Subscription subscription, long nowNanos) {
         return Math.max(subscription.sentSequence, state.getTrimmedSequence(destination))
                         < state.getLastDeltaSequence(destination)
-                && subscription.sentSequence - subscription.loggedSequence < MAX_UNLOGGED_DELTAS
+                && subscription.sentSequence - subscription.loggedSequence
+                        < (subscription.isProbing ? 1 : MAX_UNLOGGED_DELTAS)
                 && nowNanos < subscription.expiryNanos
                 && messenger.isWritable(subscription.nodeId);
     }

@@ -45,7 +45,6 @@ final class Owner {
         lookups = new RecordLookups(state, storage);
         latches = new RecordLatches(lookups::addWrite);
         proposer = new EntryProposer(raft, context.clock(), state.getLogTime(), nowNanos);
-
         deltaReceiver = new DeltaReceiver(context, state, proposer);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);

@@ -37,6 +37,10 @@ final class PeerMessenger {
         return nodeId == config.nodeId() || host.isWritable(nodeId);
     }
 
+    boolean isConnected(int nodeId) {
+        return nodeId == config.nodeId() || (host.isWritable(nodeId) && host.isReachable(nodeId));
+    }
+
     private ByteWriter beginFrame(PeerMessageType type, int fromNodeId, int toNodeId, int partition) {
         openWriter = toNodeId == config.nodeId()
                 ? host.getShardBuffer(layoutHolder.getLayout().getShardIndex(partition, toNodeId, config.shardCount()))

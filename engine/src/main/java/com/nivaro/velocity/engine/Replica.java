@@ -156,7 +156,10 @@ final class Replica implements RaftHost, AutoCloseable {
         } else if (!raft.isOwner() && raft.getOwnerNodeId() != NodeAddress.NO_NODE) {
             trimmer.sendDeliveries(state, raft.getOwnerNodeId(), nowNanos);
         }
-        deadline = Math.min(deadline, deltaSender.poll(state, nowNanos));
+        // A replica that has missed an accepted data loss holds deltas of events that no longer exist.
+        if (raft.getFreshInstantNanos() > nowNanos - SERVING_STALENESS_NANOS) {
+            deadline = Math.min(deadline, deltaSender.poll(state, nowNanos));
+        }
         sourceProofResponder.sendProofs(state);
         deadline = Math.min(deadline, reads.poll(nowNanos));
         if (fetchSourceNodeId != NodeAddress.NO_NODE && checkpointer.isIdle()) {
@@ -258,6 +261,11 @@ final class Replica implements RaftHost, AutoCloseable {
     @Override
     public boolean isReachable(int nodeId) {
         return context.host().isReachable(nodeId);
+    }
+
+    @Override
+    public boolean hasUnreachableSource() {
+        return context.sourceProofRounds().hasUnreachableSource();
     }
 
     @Override

@@ -42,6 +42,7 @@ final class SourceProofRounds {
     private int zoneIndex;
     private int fallbackCount;
     private boolean requested;
+    private boolean hasUnreachableSource;
 
     SourceProofRounds(
             ShardConfig config, LayoutHolder layoutHolder, PeerMessenger messenger, long incarnation, long nowNanos) {
@@ -52,6 +53,10 @@ final class SourceProofRounds {
         unansweredRounds = new long[config.layout().getPartitionCount()];
         Arrays.fill(unansweredRounds, ANSWERED);
         lastStartNanos = nowNanos;
+    }
+
+    boolean hasUnreachableSource() {
+        return hasUnreachableSource;
     }
 
     long requestRound() {
@@ -70,6 +75,7 @@ final class SourceProofRounds {
             lastStartNanos = nowNanos;
             requested = false;
             fallbackCount++;
+            hasUnreachableSource = false;
             ClusterLayout layout = layoutHolder.getLayout();
             zoneIndex = layout.findNode(nodeId) == null ? 0 : layout.getZoneIndex(nodeId);
             for (int source = 0; source < unansweredRounds.length; source++) {
@@ -78,14 +84,7 @@ final class SourceProofRounds {
                 unansweredRounds[source] = Math.min(unansweredRounds[source], nowNanos);
                 if (nowNanos - unansweredRounds[source] > SILENCE_TIMEOUT_NANOS
                         || !messenger.isWritable(zoneReplica.id())) {
-                    List<NodeAddress> others = layout.getHolders(source).stream()
-                            .filter(node -> !node.equals(zoneReplica))
-                            .toList();
-                    sendRequest(
-                            others.get(Math.floorMod(fallbackCount, others.size()))
-                                    .id(),
-                            source,
-                            replicas);
+                    sendFallbackRequest(layout.getHolders(source), zoneReplica, source, replicas);
                 }
             }
         }
@@ -120,16 +119,30 @@ final class SourceProofRounds {
         }
     }
 
+    private void sendFallbackRequest(
+            List<NodeAddress> holders, NodeAddress zoneReplica, int source, List<Replica> destinations) {
+        List<NodeAddress> fallbackReplicas =
+                holders.stream().filter(node -> !node.equals(zoneReplica)).toList();
+        sendRequest(
+                fallbackReplicas
+                        .get(Math.floorMod(fallbackCount, fallbackReplicas.size()))
+                        .id(),
+                source,
+                destinations);
+        hasUnreachableSource |= holders.stream().noneMatch(node -> messenger.isConnected(node.id()));
+    }
+
     private void sendRequest(int toNodeId, int source, List<Replica> destinations) {
         messenger
                 .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, toNodeId, source)
                 .writeLong(incarnation)
                 .writeLong(lastStartNanos)
-                .writeList(destinations, (destination, writer) -> writeProgress(destination, source, writer));
+                .writeList(
+                        destinations, (destination, writer) -> writeDestinationProgress(destination, source, writer));
         messenger.endMessage();
     }
 
-    private static void writeProgress(Replica destination, int source, ByteWriter writer) {
+    private static void writeDestinationProgress(Replica destination, int source, ByteWriter writer) {
         DeltaReceiver receiver = destination.findDeltaReceiver();
         writer.writeVarLong(destination.getPartition())
                 .writeVarLong(destination.getState().getDeliveredSequence(source))

@@ -107,7 +107,8 @@ final class FollowerProgress {
     boolean canTakeOver() {
         return isEligible
                 && isResponsive()
-                && context.activeNanos - drainedNanos <= 2 * context.options.heartbeatNanos();
+                && (verifiedMatchIndex >= log.getCommitIndex()
+                        || context.activeNanos - drainedNanos <= 2 * context.options.heartbeatNanos());
     }
 
     /**

@@ -5,7 +5,7 @@ package com.nivaro.velocity.raft;
  * the clients of that zone either, and one that is short of disk or memory refuses all writes.
  */
 final class OwnershipPenalty {
-    private static final int UNREACHABLE_VOTER = 1;
+    private static final int UNREACHABLE_PEER = 1;
     private static final int SHORTAGE = 2;
 
     /** The links of a returning node recover at different times, which must not make one of its peers look better. */
@@ -48,8 +48,9 @@ final class OwnershipPenalty {
         }
         nextUpdateNanos = context.activeNanos + context.options.heartbeatNanos();
         currentValue = context.host.isShortOfResources() ? SHORTAGE : 0;
+        currentValue |= context.host.hasUnreachableSource() ? UNREACHABLE_PEER : 0;
         for (int voterId : context.getConfiguration().getVoterIds()) {
-            currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_VOTER;
+            currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }
         if (currentValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
             reportedValue = currentValue;

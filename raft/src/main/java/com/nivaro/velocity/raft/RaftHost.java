@@ -17,6 +17,11 @@ public interface RaftHost {
         return true;
     }
 
+    /** Returns whether this node reaches no replica of some other partition, from which the owner needs input. */
+    default boolean hasUnreachableSource() {
+        return false;
+    }
+
     /** Returns whether this node would refuse writes as the owner. Ownership moves to a node that would not. */
     default boolean isShortOfResources() {
         return false;

@@ -38,7 +38,7 @@ public record RaftOptions(
      */
     public record SizeLimits(int batchBytes, int inFlightBytes, int applyBytes, int tailBytes, int backlogBytes) {
         // A replica catches up in small steps, so that the other partitions of its shard and disk wait less.
-        private static final int CATCH_UP_IN_FLIGHT_DIVISOR = 8;
+        private static final int CATCH_UP_IN_FLIGHT_DIVISOR = 4;
         private static final int CATCH_UP_APPLY_DIVISOR = 32;
 
         /** Steps grow with the time between polls, which leaves the replica about a quarter of a busy shard. */

@@ -75,6 +75,26 @@ class OwnershipTest {
     }
 
     @Test
+    void keepsAcceptingWritesAtShutdownUntilTheOnlyFollowerHasCaughtUp() {
+        TestGroup group = TestGroup.startGroup(
+                RaftOptions.DEFAULTS.withSizeLimits(new RaftOptions.SizeLimits(2, 2, 1000, 100_000, 100_000)));
+        group.isolateNode(2);
+        for (int value = 2; value <= 100; value++) {
+            group.commitValue(value);
+        }
+        group.healLinks();
+        group.runForMillis(40);
+        group.getReplica(3).setShuttingDown();
+        group.runForMillis(30);
+
+        group.getReplica(1).setShuttingDown();
+        group.runForMillis(10);
+        assertThat(group.getNode(2).appliedValues).doesNotContain(100);
+        assertThat(group.getReplica(1).canPropose()).isTrue();
+        group.waitUntil(() -> group.getReplica(2).canPropose());
+    }
+
+    @Test
     void handsOverWhileTheDiskIsStalledAndTakesOwnershipBackLaterEachTime() {
         TestGroup group = TestGroup.startGroup();
         List<Integer> returnMillis = new ArrayList<>();

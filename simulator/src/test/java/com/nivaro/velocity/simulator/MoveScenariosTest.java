@@ -216,7 +216,7 @@ class MoveScenariosTest {
         }
     }
 
-    private static Scenario createScenario() {
+    static Scenario createScenario() {
         return new Scenario(ClusterSettings.DEFAULTS.withNodeCounts(3, 6), _ -> {});
     }
 

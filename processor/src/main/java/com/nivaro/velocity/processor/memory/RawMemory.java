@@ -6,7 +6,7 @@ import java.util.Objects;
 import org.agrona.UnsafeApi;
 
 /**
- * Access to off-heap memory by absolute address, in little-endian order. Addresses have no bounds check: the caller
+ * Access to off-heap memory by absolute address, in native byte order. Addresses have no bounds check: the caller
  * guarantees that each is inside a live {@link NativeMemory} block.
  *
  * <p>A {@code MemorySegment} is many times slower until the optimizing compiler has reached its caller, which overloads

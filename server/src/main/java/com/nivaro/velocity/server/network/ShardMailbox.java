@@ -38,7 +38,6 @@ final class ShardMailbox {
         queuedBytes.addAndGet(-frames.length);
         ByteReader reader = new ByteReader(frames);
         while (reader.hasRemaining()) {
-
             try {
                 receiver.accept(reader.readFrame(frame));
             } catch (MalformedDataException exception) {

@@ -27,6 +27,7 @@ public final class Network {
     private final int nodeIdLimit;
     private final Link[] links;
     private final List<SentFrames> sentFrames = new ArrayList<>();
+    private boolean detectsCuts;
     private double disorderProbability;
 
     Network(SimulatedCluster cluster, SplittableRandom random) {
@@ -101,6 +102,15 @@ public final class Network {
                 deliverFrames(delayNanos, sent.toNodeId(), sent.shardIndex(), sent.frames());
             }
         }
+    }
+
+    /** Lets nodes notice cuts, as real ones do after a timeout. Otherwise they never do, which is the harder case. */
+    public void enableCutDetection() {
+        detectsCuts = true;
+    }
+
+    boolean isReachable(int nodeId, int peerId) {
+        return !detectsCuts || isConnected(nodeId, peerId);
     }
 
     /** Returns whether both directions between two nodes work. */

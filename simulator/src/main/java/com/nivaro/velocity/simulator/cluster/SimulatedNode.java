@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator.cluster;
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
 import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ReplicaReport;
@@ -121,6 +122,13 @@ public final class SimulatedNode {
         return shards.stream()
                 .flatMap(shard -> shard.getShard().getStatus().replicas().stream())
                 .toList();
+    }
+
+    public long getOutboxBytes() {
+        return shards.stream()
+                .flatMap(shard -> shard.getShard().getGauges().replicas().stream())
+                .mapToLong(ShardGauges.Replica::outboxBytes)
+                .sum();
     }
 
     /** Returns the owners that this node knows. */

@@ -132,6 +132,11 @@ final class SimulatedShard implements ShardHost, ClientSession {
     }
 
     @Override
+    public boolean isReachable(int nodeId) {
+        return cluster.getNetwork().isReachable(node.getId(), nodeId);
+    }
+
+    @Override
     public boolean isWritable(int nodeId) {
         return cluster.getNetwork().isWritable(node.getId(), nodeId);
     }

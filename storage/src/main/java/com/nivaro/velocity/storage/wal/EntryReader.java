@@ -10,6 +10,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,6 +24,7 @@ final class EntryReader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryReader.class);
     private static final int QUEUE_CAPACITY = 16_384;
     private static final int CACHE_BYTES = 256 << 20;
+    private static final int CACHE_LIFETIME_SECONDS = 30;
 
     private final SegmentManager segments;
     private final ThreadPoolExecutor executor;
@@ -76,6 +78,10 @@ final class EntryReader implements AutoCloseable {
             throw new NoSuchFileException("segment " + segmentNumber);
         }
 
+        if (sealed && cache.isEmpty()) {
+            CompletableFuture.delayedExecutor(CACHE_LIFETIME_SECONDS, TimeUnit.SECONDS, executor)
+                    .execute(cache::clear);
+        }
         try (FileChannel channel = DirectFiles.openDirect(segment.path(), StandardOpenOption.READ)) {
             for (Location location : locations.subList(entries.size(), locations.size())) {
                 if (location.segmentNumber() != segmentNumber) {

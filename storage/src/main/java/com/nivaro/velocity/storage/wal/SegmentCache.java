@@ -36,6 +36,14 @@ final class SegmentCache {
         return range.flip();
     }
 
+    boolean isEmpty() {
+        return blocks.isEmpty();
+    }
+
+    void clear() {
+        blocks.clear();
+    }
+
     private byte[] loadBlock(Segment segment, FileChannel channel, long blockOffset) throws IOException {
         BlockId id = new BlockId(segment.number(), blockOffset);
         byte[] block = blocks.get(id);

@@ -20,7 +20,7 @@ public final class IdlePoller implements AutoCloseable {
      */
     public IdlePoller() {
         CpuSet allowedCpus = CpuSet.getAllowedCpus();
-        CpuSet cpus = allowedCpus.getSubset(0, allowedCpus.getCount() - 1);
+        CpuSet cpus = allowedCpus.getSubset(0, Math.max(1, allowedCpus.getCount() - 1));
         cpus.pinCurrentProcess();
         List<String> command = new ArrayList<>(List.of("setsid", "chrt", "--idle", "0"));
         command.addAll(Programs.createJavaCommand(
