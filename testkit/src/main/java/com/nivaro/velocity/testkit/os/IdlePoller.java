@@ -15,13 +15,12 @@ public final class IdlePoller implements AutoCloseable {
     private final Process process;
 
     /**
-     * Also moves this process off its last CPU, which may halt: requests stall for 10 ms and more while no virtual CPU
-     * is idle ({@code journal/zone-lab.md}).
+     * Also moves this process off its last CPU, where Linux handles the interrupts of a disk with one queue. Measurements:
+     * {@code journal/zone-lab.md}.
      */
     public IdlePoller() {
-        CpuSet allowedCpus = CpuSet.getAllowedCpus();
-        CpuSet cpus = allowedCpus.getSubset(0, Math.max(1, allowedCpus.getCount() - 1));
-        cpus.pinCurrentProcess();
+        CpuSet cpus = CpuSet.getAllowedCpus();
+        cpus.getSubset(0, Math.max(1, cpus.getCount() - 1)).pinCurrentProcess();
         List<String> command = new ArrayList<>(List.of("setsid", "chrt", "--idle", "0"));
         command.addAll(Programs.createJavaCommand(
                 List.of("-XX:+UseSerialGC", "-Xmx16m", "--enable-native-access=ALL-UNNAMED"),
