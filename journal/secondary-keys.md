@@ -27,7 +27,7 @@ the first half fills the window, so the window is smaller than a shard's at peak
 ./mvnw -q -Dquick -pl processor -am test -Dtest=AppendTest
 cd processor
 class_path=$(sed -n 's/.*"surefire.test.class.path" value="\([^"]*\)".*/\1/p' target/surefire-reports/TEST-*.AppendTest.xml)
-java -XX:+UseZGC -Xms1g -Xmx1g -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
+java -XX:+UseZGC -Xms1g -Xmx1g -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow \
   -cp "$class_path" com.nivaro.velocity.processor.ApplyBenchmark owner 6000000 48
 ```
 
@@ -80,8 +80,36 @@ a long cut would have filled the outbox and refused authorizations.
 |---|---|
 | Move ownership to the zone that reaches both | Not built: it needs a view of all links, and puts all load on one node |
 | Relay in the transport | Not built: it would hide the cut from elections and timeouts too |
-| A follower passes the batch to its owner | Chosen. The sender already tried the other replicas after a timeout |
+| A follower passes the batch to its owner | Chosen, until [subscriptions](#deltas-from-the-same-zone) replaced it. The sender already tried the other replicas after a timeout |
 
 The follower acknowledges from its own applied state, which is committed, so the owner needs no route back. A batch is relayed at
 most once, so two replicas that each take the other for the owner cannot loop. The sender tries the owner again after 2 s, if
 that link is up.
+
+## Deltas from the same zone
+
+A default merchant read took 11 ms at p50 and missed its limit at p99.9. It waits for the newest entry of every source to be committed at its
+owner (a round trip), sent across zones, and committed at the destination. But a follower [commits that entry first](local-answers.md), and has the same deltas.
+
+| Option | Verdict |
+|---|---|
+| Add the source's undelivered deltas to the answer | Not built: the value would no longer be the state at the reported position |
+| A proof for the read's key only | Not built: it helps rare merchants, but the hot ones decide p99.9 |
+| Followers push to the owners in their zone | Not built: every replica would have to track all owners, and the source's owner would have to guess when to step in |
+| The destination's owner subscribes inside its proof requests | Chosen. Those already go to the zone's replica and fall back to other zones, so routing, relaying and per-pair acknowledgements were deleted |
+
+Followers pass the delivered numbers to their owner, which trims. With 12 partitions, deltas and proof rounds now wait about 0.25 ms instead of 1 ms;
+that part was not measured by itself. At 250,000/s, 10 s each, consecutive runs:
+
+| Design | Authorization p50 ms | Default merchant read, p50 ms | By token, p50 ms | Cores of all nodes |
+|---|---:|---:|---:|---:|
+| Owner to owner | 5.2 | 11.6 | 5.1 | 7.0 |
+| Subscriptions | 5.4 | 9.6 | 3.4 | 7.3 |
+| Owner to owner, before [Agrona](warm-up.md) | 5.7 | 12.4 | 5.2 | 7.2 |
+
+Their p99.9 was 24, 31 and 27 ms, which the host's stalls decided. A default merchant read depends on every shard of the cluster, so each stall of
+any of them delays all such reads. Without any pacing its floor is about 6 ms, which is the goal.
+
+An independent review found two defects that 4,000 simulator seeds had not. A replica that had missed an accepted data loss could deliver the deltas of lost
+events; a replica now sends only if it was proven current within 1 s. And without the relay, an owner that reached no replica of a source stopped
+that source's deltas; it now hands over. After a retransmission, one batch is outstanding at a time.

@@ -17,7 +17,7 @@ Memory figures do not depend on the load. A time per add covers hashing, prefetc
 ```sh
 ./mvnw -q -Dquick -pl processor -am test-compile
 CP=protocol/target/classes:processor/target/classes:processor/target/test-classes:$(find ~/.m2 -name hash4j-0.31.0.jar)
-RUN="java -XX:+UseZGC -Xms1g -Xmx1g -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED -cp $CP"
+RUN="java -XX:+UseZGC -Xms1g -Xmx1g -XX:+AlwaysPreTouch --enable-native-access=ALL-UNNAMED --add-exports=java.base/jdk.internal.misc=ALL-UNNAMED -cp $CP"
 $RUN com.nivaro.velocity.processor.window.SteadyStateBenchmark 250000 20   # events per second, simulated minutes
 $RUN com.nivaro.velocity.processor.window.HotKeyBenchmark
 ```
@@ -94,7 +94,7 @@ ns per add in minute 2 at 250,000/s: card / card with totals / merchant.
 | Sum in registers instead of an array | 266 / 377 / 245 | 271 / 385 / 248 | yes; no gain here |
 | Load both ends of every range in one branch-free loop | 271 / 385 / 248 | 231 / 329 / 221 | yes |
 | Prefetch two cache lines of slots, not three or four | 231 / 329 / 221 | 207 / 304 / 189 | yes |
-| `sun.misc.Unsafe` instead of `MemorySegment` | 220 / 316 / 200 | 231 / 330 / 216 | no |
+| `sun.misc.Unsafe` instead of `MemorySegment` | 220 / 316 / 200 | 231 / 330 / 216 | later, for [warm-up](warm-up.md) |
 | Buffers and leaves of 32 entries, 16 children | 220 / 316 / 200 | 224 / 319 / 237 | no |
 | 16 children per node instead of 32 | 220 / 316 / 200 | 217 / 317 / 200 | yes; hot key 258 to 161 |
 

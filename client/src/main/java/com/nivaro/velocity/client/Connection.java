@@ -109,6 +109,11 @@ final class Connection {
         return failureCount >= UNREACHABLE_FAILURE_COUNT;
     }
 
+    /** Unlike {@link #isFailing}, this is false while a lost socket is replaced promptly. */
+    boolean isUnreachable() {
+        return hasFailed() || ((probing || !ready) && silentCheckCount >= UNRESPONSIVE_AFTER_CHECKS);
+    }
+
     String describeState() {
         return "%s:%d: %s".formatted(address.getHostString(), address.getPort(), ready ? "connected" : lastFailure);
     }

@@ -105,7 +105,7 @@ final class PartitionRoute {
 
     /**
      * Returns this zone's replica for a first attempt, because it answers a round trip sooner than a remote owner.
-     * Otherwise returns the owner; or each replica in turn if it is unknown or keeps denying its ownership.
+     * Otherwise returns the owner; or each replica in turn if it is unknown, unreachable or keeps denying its ownership.
      */
     int chooseWriteIndex(Request<?> request, long nowNanos) {
         if (connections[localIndex].isFailing()) {
@@ -116,6 +116,14 @@ final class PartitionRoute {
                 && ThreadLocalRandom.current().nextDouble() < forwardingRamp.getShare(nowNanos)
                 && connections[localIndex].isResponsive()) {
             return localIndex;
+        }
+        if (ownerIndex != Request.NONE && connections[ownerIndex].isUnreachable() && request.type.isForwardable()) {
+            for (int step = 0; step < REPLICA_COUNT; step++) {
+                int index = (localIndex + request.retryCount + step) % REPLICA_COUNT;
+                if (connections[index].isResponsive()) {
+                    return index;
+                }
+            }
         }
         boolean denied =
                 request.retryCount > MAX_RETRIES_AT_FORMER_OWNER && request.wasRefusedWith(ErrorCode.NOT_OWNER);

@@ -37,6 +37,17 @@ class LocalWriteTest extends FakeClusterFixture {
     }
 
     @Test
+    void writesThroughTheThirdZoneWhenTheLocalReplicaAndTheOwnerAreSilent() throws Exception {
+        cluster.getNode(3).redirectsWrites = false;
+        cluster.getNode(1).silenceSockets();
+        cluster.getNode(2).silenceSockets();
+        CompletableFuture<AppendResult> future = startAppend();
+        cluster.takeRequest(FrameType.APPEND, 3).answerAppend(3);
+
+        assertThat(future.get().position().offset()).isEqualTo(3);
+    }
+
+    @Test
     void movesToTheOwnerWhenTheLocalReplicaIsSilent() throws Exception {
         cluster.getNode(2).silenceSockets();
         CompletableFuture<AppendResult> future = startAppend();
