@@ -168,3 +168,28 @@ The check was repeated on the final code (`d721806`) in the zone lab at 250,000/
 nodes and a paused owner during moves: **no violation** in 642,867 recorded HTTP requests and 68 million authorizations. A first attempt has no
 result, because its traffic ended before the last fault and it reached the script's disk limit before any checking. The second had 280 s of traffic
 instead of 215 s, and higher disk and time limits; its faults and checks were the same.
+
+## Fourth check
+
+After [deltas moved into the zone](secondary-keys.md#deltas-from-the-same-zone), the third check's client and checker ran against six nodes of 8 cores with 24 partitions, at 250,000/s
+(`9f35b39`). There was **no violation** in 9.7 million recorded HTTP requests and 300 million authorizations, and every outbox emptied.
+
+| Faults | Longest gap of writes, with deliberate outages |
+|---|---:|
+| Cuts of a zone, a link, one direction and all zones | 7.3 s |
+| Cuts inside a zone and between replica sets, also in one direction | 0.16 s |
+| Power loss on a node, a zone and all | 17 s |
+| Pauses, also during a drain and a rebalance | 0.40 s |
+| Empty, old and slow disks; clocks a day off | 0.45 s |
+| 18 short cuts of each zone in turn; the 3.3 s of the third check did not recur | 1.3 s |
+| Cuts between clients and nodes only | 12.5 s |
+| Power loss on all with a delta backlog; faults during a drain; a zone emptied | 12 s |
+
+The checker reported 2,473 answers without a majority in the second run. Its input had marked a node as isolated that still reached the other replica set, and
+every one of those answers was for a partition of that set. The run was not repeated.
+
+| Finding | State |
+|---|---|
+| A client cut off from an owner in its own zone tried no other replica, although the manual promised that | Fixed in `c86e4a8` |
+| A rebuilt node copied one partition twice, and the second copy waited 40 s for the others | Open; the cause is unknown, and no request failed |
+| A disk limited to 50 operations per second made 559 requests fail within 4 s | Open |

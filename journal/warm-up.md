@@ -15,7 +15,7 @@ their many layers together with profile counters that all threads share. Their s
 | Access | Failed requests during the ramp | Worst second's p99.9 ms |
 |---|---|---|
 | `MemorySegment` | 259,508 (the machine's first run), 1,233 | over 2,000 twice |
-| Agrona's `UnsafeApi` (chosen) | 0 in over 25 runs | 47 to 557; median about 100 |
+| Agrona's `UnsafeApi` (chosen) | 0 in 18 runs | 50 to 557; median 77 |
 
 The CPU time of a warm node did not change beyond noise. The cost is one dependency and an `--add-exports` option. A varint decoder with local
 variables was not measured by itself. Generational Shenandoah, tried because its heap can use huge pages here, took 9.8 cores instead of 7.3, with

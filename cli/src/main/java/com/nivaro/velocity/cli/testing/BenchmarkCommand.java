@@ -22,6 +22,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -143,19 +144,15 @@ public final class BenchmarkCommand implements Callable<Integer> {
         ResourceMonitor monitor = new ResourceMonitor(cluster, workload.rate());
         LoadOptions options = cluster.createLoadOptions(System.out).withSenderCpus(senderCpus);
         try (LoadRun run = LoadRun.start(workload, options)) {
-            List<LocalNode> survivors = new ArrayList<>();
-            for (LocalNode node : cluster.getNodes()) {
-                if (killsZone && node.zone().equals(cluster.getZones().getLast())) {
-                    cluster.killNode(node.id());
-                } else {
-                    survivors.add(node);
-                }
-            }
+            Predicate<LocalNode> isKilled =
+                    node -> killsZone && node.zone().equals(cluster.getZones().getLast());
+            cluster.getNodes().stream().filter(isKilled).forEach(node -> cluster.killNode(node.id()));
             run.awaitMeasurementStart();
             monitor.recordSamples(workload.duration());
             run.awaitTrafficEnd();
             // Reports a node that crashed, with its log, before the directory is deleted.
-            cluster.waitUntilServing(survivors);
+            cluster.waitUntilServing(
+                    cluster.getNodes().stream().filter(isKilled.negate()).toList());
             LoadReport report = run.awaitReport();
             System.out.printf("%n%s%n%s", monitor.formatSamples(), report.toTable());
             return new Result(report, monitor.getMicrosPerAuthorization());

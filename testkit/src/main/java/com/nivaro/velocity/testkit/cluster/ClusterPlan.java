@@ -149,9 +149,10 @@ public record ClusterPlan(
     }
 
     // Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.
+    /** Stays below the ephemeral ports, which start at 16,384 on some systems. */
     private static int findFreePorts(int portCount) {
         return ThreadLocalRandom.current()
-                .ints(1000, 10_000, 32_000)
+                .ints(1000, 3_000, 16_000)
                 .filter(base -> IntStream.range(base, base + portCount).allMatch(ClusterPlan::isPortFree))
                 .findFirst()
                 .orElseThrow(

@@ -17,15 +17,27 @@ record LabNetwork(LabTopology topology) {
     // With the default buffers, this MTU causes zero-window stalls of 50 to 100 ms.
     private static final String TCP_BUFFER_BYTES = "4096 4194304 16777216";
     private static final Map<String, String> IPV4_SETTINGS = Map.of(
-            "tcp_rmem", TCP_BUFFER_BYTES,
-            "tcp_wmem", TCP_BUFFER_BYTES,
-            "tcp_slow_start_after_idle", "0",
+            "tcp_rmem",
+            TCP_BUFFER_BYTES,
+            "tcp_wmem",
+            TCP_BUFFER_BYTES,
+            "tcp_slow_start_after_idle",
+            "0",
             // BBR paces bursts and drains its window every 10 s. Reno is in every kernel, and the links lose nothing.
-            "tcp_congestion_control", "reno",
-            "ip_forward", "1",
-            "conf/all/route_localnet", "1",
-            "conf/all/rp_filter", "0",
-            "conf/default/rp_filter", "0");
+            "tcp_congestion_control",
+            "reno",
+            "ip_forward",
+            "1",
+            "conf/all/route_localnet",
+            "1",
+            "conf/all/arp_ignore",
+            "0",
+            "conf/default/arp_ignore",
+            "0",
+            "conf/all/rp_filter",
+            "0",
+            "conf/default/rp_filter",
+            "0");
 
     void createNetwork() {
         for (String zone : ZONES) {
