@@ -107,3 +107,10 @@ All had the JIT's [trap options](failover.md#the-trap-options-removed). One run 
 | `f10b9fe` | Fraud rules at 250,000/s (150,000/s held at 11.7 ms) | 50 |
 | `9fcd192` | Fraud rules at 250,000/s on 8-CPU nodes with 5 shards; the generator was late | 31 |
 | `f10b9fe` | 500,000/s on 4-CPU nodes after a surge to 1,000,000/s, of which 593,960/s were answered; the limit did not hold again | 28 to 85 by second |
+
+## What remains in long runs
+
+A block trace during compaction showed about 10,000 requests per second on the shared disk, most of them the three logs' writes and flushes. A discard stopped it for
+2 ms per 8 MiB. Expired window segments are deleted whole, which took 4 ms; sending them through the paced trash was not built. The
+[runs](../docs/performance.md#long-runs) that missed with 72 connections each had one or two stalls of 110 to 190 ms, between 229 and 284 s into the measurement, while
+bounded-stale reads stayed under 50 ms. That is when the second wave of compactions runs, but we did not catch one in a trace.

@@ -193,3 +193,9 @@ every one of those answers was for a partition of that set. The run was not repe
 | A client cut off from an owner in its own zone tried no other replica, although the manual promised that | Fixed in `c86e4a8` |
 | A rebuilt node copied one partition twice, and the second copy waited 40 s for the others | Open; the cause is unknown, and no request failed |
 | A disk limited to 50 operations per second made 559 requests fail within 4 s | Open |
+
+Another checker repeated it on the final node and client (`c86e4a8`), with cuts of clients and zones, power loss, empty and old disks, pauses during a drain and wrong clocks:
+**no violation** in 4.1 million recorded requests and 130 million authorizations. The three client cuts that had failed 147,104, 294,884 and 2,450 requests failed none.
+
+The fault suite at first did not run on those machines. The lab inherited `arp_ignore=1`, and on loopback two runs ended without a verdict because a new node's port was taken.
+With that setting changed, seeds 1 and 2 passed all 23 fault kinds at 20,000/s. The lab now sets it, and local ports lie below 16,384; neither fix was run there.

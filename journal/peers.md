@@ -181,3 +181,8 @@ Without the options, Velocity's first step (350,000/s) still missed in every rou
 
 With [local answers](local-answers.md), background work on both spare CPUs and 20 s of priming, both steps held in all three rounds
 ([peers.csv](../benchmarks/results/peers.csv)). The three changes were not measured apart.
+
+## Rounds on a quieter host
+
+With `8199399` twice and `d721806` once, Velocity held 450,000/s in every round (p99.9 16.4, 14.0 and 12.5 ms), and Hazelcast under 150,000, 150,000 and 175,000/s. The
+[current rounds](../docs/performance.md#peers) ran on a busier host, where both held less.

@@ -155,3 +155,20 @@ more behind it.
   of two other runs. Every report that was completed has 0 violations.
 - A pinned run of 12 nodes is left out, because one generator started before the nodes listened.
 - The worst second of the resize run, 631 ms, came before the first move. We did not find its cause.
+
+## After deltas moved into the zone
+
+We expected [subscriptions](secondary-keys.md#deltas-from-the-same-zone) to remove most packets between nodes, since a node now sends deltas to 15 others instead of 47. The
+batcher's rate limit had already bounded those packets, so the gain is small. 48 nodes and 24 generators, the two commits alternately on the same machines:
+
+| Offered/s | Measure | `9f35b39` | `d721806` |
+|---:|---|---|---|
+| 1,550,000 | p50 ms | 54, 51, 48 | 55, 55, 49 |
+| | p99.9 ms | 629, 364, 740 | 442, 247, 568 |
+| | Thousands of segments/s of a node | 73, 74, 73 | 76, 79, 82 |
+| 4,800,000 | Thousands acknowledged/s | 4,215, 4,333, 4,356 | 3,936, 4,125, 4,112 |
+| | CPU µs per authorization | 19.6, 18.5, 18.9 | 21.0, 20.0, 20.2 |
+
+**The tail at the lower rate is worse in all three pairs.** The cause is unknown; the client's shorter ramp, which returns writes to a slow follower sooner, is a candidate.
+A handshake took 15 ms at p50 there, inside a zone too. With 48 generators offering 6,000,000/s, 4,186,000/s were acknowledged. Seven more clusters of three nodes saturated at
+361,000 to 443,000/s; against their median, 48 nodes reach 65% of linear.

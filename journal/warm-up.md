@@ -63,3 +63,14 @@ of a shard that also served.
 
 A replica used to qualify with 2 MiB still to apply or 100 ms of log still to receive, and a handover stops writes until it has both. Six nodes share one disk and have
 two CPUs each for checkpoints, copies and the log writer, which we suspect of the rest.
+
+## All changes together
+
+A ramp to 750,000/s within 8 s on a new cluster, the two commits alternately, on a busy host:
+
+| Commit | Failed requests during the ramp | Then: p50 ms | p99.9 ms | Cores of all nodes |
+|---|---|---|---|---|
+| `d721806` | 886,732; 377,142; 1,239,741 | 7.9, 9.9, 7.5 | 46, 43, 49 | 12.6, 13.3, 13.0 |
+| `c86e4a8` | 0; 0; 5,243 | 7.0, 7.3, 10.5 | 60, 47, 40 | 12.1, 12.2, 13.2 |
+
+One ramp to 1,000,000/s with five shards, after the first changes, still failed 4 million requests, and its seconds then had a p99.9 of 30 to 208 ms.

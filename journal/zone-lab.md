@@ -59,6 +59,18 @@ Round trip in ms, three runs as above:
 It helps while CPUs are mostly idle and did not when they were busy, and it occupies the whole machine, so it is off by
 default.
 
+The last CPU handles the disk's interrupts, and a profile showed client threads there running in bursts of 6 to 17 ms. We first concluded that the host's stalls
+came from polling all CPUs, but they went on with one CPU idle. p99.9 in ms at 250,000/s, in two series an hour apart:
+
+| Polling | First series | Second, with TLS |
+|---|---|---|
+| None | 10.5 | 11.9 |
+| All CPUs, with clients on the last | 26.3, 23.8 | |
+| All but the last, which stays idle | 12.9, 15.3, 14.8 | 12.6 |
+| All CPUs, with nothing else on the last (chosen, for its lowest p50) | | 12.9, 11.5 |
+
+Without polling on the nodes' CPUs, p50 rose from 5 to 9 ms while the host was busy.
+
 ## Addresses
 
 A private range such as 10.0.0.0/8 follows the default route once the lab has stopped, so a client with an old
