@@ -148,8 +148,7 @@ public record ClusterPlan(
         return duration == null ? null : duration.toNanos() / 1000;
     }
 
-    // Below the ephemeral range, so that no outgoing connection takes the port of a node that is down.
-    /** Stays below the ephemeral ports, which start at 16,384 on some systems. */
+    // Below 16,384, where the ephemeral range can start, so that no connection takes the port of a stopped node.
     private static int findFreePorts(int portCount) {
         return ThreadLocalRandom.current()
                 .ints(1000, 3_000, 16_000)
