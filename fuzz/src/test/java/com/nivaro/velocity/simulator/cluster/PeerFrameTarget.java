@@ -24,7 +24,7 @@ public final class PeerFrameTarget implements FuzzTarget {
                 .writeVarLong(Scheduler.toWallMillis(0))
                 .writeSignedVarLong(5);
         ByteWriter forwardedAppend =
-                encodeBytes(0, 8, 2, 0).writeLong(1).writeByte(1).writeByte(0);
+                encodeBytes(0, 7, 2, 0).writeLong(1).writeByte(1).writeByte(0);
         int prefixOffset = FrameType.APPEND.beginFrame(forwardedAppend);
         Inputs.writeAppend(forwardedAppend.writeByte(100), "e2", "4000").endLengthPrefix(prefixOffset);
         return List.of(
@@ -33,11 +33,7 @@ public final class PeerFrameTarget implements FuzzTarget {
                                 .writeSizedBytes(delta.toByteArray()),
                         encodeBytes(0, 2, 2, 0).writeLong(Scheduler.toWallMillis(0)),
                         encodeBytes(0, 4, 2, 0, 0, 1, 1, 2),
-                        encodeBytes(0, 5, 2, 0)
-                                .writeLong(1)
-                                .writeLong(2)
-                                .writeByte(1)
-                                .writeByte(0),
+                        encodeBytes(0, 5, 2, 0).writeLong(1).writeLong(2).writeBytes(new byte[] {1, 0, 0, 1, 0}),
                         encodeBytes(0, 6, 2, 0).writeLong(1).writeLong(2).writeInt(0x01010100),
                         forwardedAppend,
                         encodeBytes(1, 1, 1, 0, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0),
