@@ -58,3 +58,8 @@ violation. The same cluster checked against a 5-minute window gave 3,647 violati
   `-Xlog:deoptimization` showed the cause: "this gap is the longest so far" had been compiled as never taken. Running that
   branch during the warm-up too did not help, since it is just as rare there. With a branch-free maximum, the first second's
   maximum fell from 91 to 14 ms on the same workload.
+
+## A larger heap for 225 clients
+
+With 2,025 connections the generator's p99.9 send delay was 2.75 ms over ten minutes, and we suspected its collector. With a 16 GB heap and no proactive collections it was
+9.6 ms, with stalls of 177 ms. That run also had one client CPU fewer and a busier host. The defaults stay.

@@ -62,7 +62,8 @@ of a shard that also served.
 | A handover or promotion only to a replica at the end of the log | 20, 32, 21, 50, 23, 26, 27 | 19 |
 
 A replica used to qualify with 2 MiB still to apply or 100 ms of log still to receive, and a handover stops writes until it has both. Six nodes share one disk and have
-two CPUs each for checkpoints, copies and the log writer, which we suspect of the rest.
+two CPUs each for checkpoints, copies and the log writer, which we suspect of the rest. The last three rows also had 256 KiB in flight per learner. That was
+restored to 512 KiB, without a new drain measurement, because a review showed that it could not keep up over long round trips.
 
 ## All changes together
 
