@@ -8,10 +8,10 @@ interface Freshness {
     /** Returns the number of a round that starts after this call. */
     long requestRound();
 
-    /** Returns the latest round such that the state includes everything acknowledged before it started. */
-    long getConfirmedRound();
+    /** Returns whether the state of one key includes everything acknowledged before {@code round} started. */
+    boolean isConfirmed(long round, char keyFingerprint);
 
-    /** Returns when {@link #getConfirmedRound} started. */
+    /** Returns the latest instant such that the state of all keys includes everything acknowledged before it. */
     long getFreshInstantNanos();
 
     /** Returns whether the state reflects the input of {@code partition} through {@code offset}. */

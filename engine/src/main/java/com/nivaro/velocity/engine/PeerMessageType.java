@@ -18,7 +18,10 @@ enum PeerMessageType {
      * sequence number, whether it subscribes, and if so its last logged one.
      */
     SOURCE_PROOF_REQUEST(5),
-    /** The reply: incarnation, round, source, its offset, and each destination with its last and trimmed sequence. */
+    /**
+     * The reply: incarnation, round, source, its offset, and each destination with its last and trimmed sequence and the
+     * key fingerprints of its newest deltas.
+     */
     SOURCE_PROOF(6),
     /** From a follower to its owner: incarnation, epoch, first sequence number, and each write's type, timeout and body. */
     FORWARDED_WRITES(7),

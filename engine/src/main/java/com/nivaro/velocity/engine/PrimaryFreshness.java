@@ -11,8 +11,8 @@ record PrimaryFreshness(int ownPartition, RaftReplica raft, PartitionState state
     }
 
     @Override
-    public long getConfirmedRound() {
-        return raft.getConfirmedRound();
+    public boolean isConfirmed(long round, char keyFingerprint) {
+        return raft.getConfirmedRound() >= round;
     }
 
     @Override

@@ -27,6 +27,7 @@ final class ReadQueue {
         final PreparedRead prepared;
         final Freshness freshness;
         final int weight;
+        final char keyFingerprint;
         long requiredRound = NO_ROUND;
 
         /** The checkpointed value of each record key, valid while no further checkpoint has completed. */
@@ -40,6 +41,7 @@ final class ReadQueue {
             this.prepared = prepared;
             this.freshness = freshness;
             this.weight = weight;
+            keyFingerprint = prepared.getKeyFingerprint();
         }
     }
 
@@ -98,8 +100,8 @@ final class ReadQueue {
         advanceRead(read, nowNanos);
     }
 
-    void addSourceProof(int source, long round, long sourceOffset, long lastSequence) {
-        secondaryFreshness.addProof(source, round, sourceOffset, lastSequence);
+    void addSourceProof(int source, SourceProof proof) {
+        secondaryFreshness.addProof(source, proof);
     }
 
     /** Answers the reads that are ready or have timed out, and returns the next deadline. */
@@ -142,7 +144,7 @@ final class ReadQueue {
 
     private void advanceRead(PendingRead read, long nowNanos) {
         boolean withinBound = isWithin(read.freshness, read.bounds.maxStalenessNanos(), nowNanos);
-        boolean current = (withinBound || read.freshness.getConfirmedRound() >= read.requiredRound)
+        boolean current = (withinBound || read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint))
                 && context.clock().isKnown();
         if (current && read.bounds.arePositionsReached(read.freshness)) {
             if (read.prepared.getRecordKeys().length == 0

@@ -8,7 +8,8 @@ import java.util.List;
 
 /**
  * The freshness of secondary keys, which every partition feeds. A source's proof names the last delta that it had
- * produced for this partition at some instant; the proof holds here once that delta is applied.
+ * produced for this partition at some instant; the proof holds here once that delta is applied. For one key it
+ * holds once the deltas of that key are applied, which for most keys is at once ({@code journal/secondary-keys.md}).
  */
 final class SecondaryFreshness implements Freshness {
     /** Covers the rounds that start while a delta is delivered, so that a read does not wait for a later one. */
@@ -16,11 +17,9 @@ final class SecondaryFreshness implements Freshness {
 
     private static final long NO_PROOF = Long.MAX_VALUE;
 
-    private record Proof(long round, long sourceOffset, long lastSequence) {}
-
     private final SourceProofRounds rounds;
     private final PartitionState state;
-    private final List<ArrayDeque<Proof>> waitingProofs = new ArrayList<>();
+    private final List<ArrayDeque<SourceProof>> waitingProofs = new ArrayList<>();
 
     /** By source: the delta that its first waiting proof needs. Most sources have none, and their queues stay unread. */
     private final long[] awaitedSequences;
@@ -29,6 +28,7 @@ final class SecondaryFreshness implements Freshness {
     private final long[] confirmedOffsets;
     private long confirmedRound = NEVER;
     private long confirmedAtOffset = -1;
+    private int blockingSource;
 
     SecondaryFreshness(SourceProofRounds rounds, PartitionState state, int partitionCount) {
         this.rounds = rounds;
@@ -43,26 +43,26 @@ final class SecondaryFreshness implements Freshness {
         confirmedOffsets = new long[partitionCount];
     }
 
-    void addProof(int source, long round, long sourceOffset, long lastSequence) {
+    void addProof(int source, SourceProof proof) {
         confirmSource(source);
         confirmedAtOffset = -1;
-        if (awaitedSequences[source] == NO_PROOF && lastSequence <= state.getDeliveredSequence(source)) {
-            confirmProof(source, round, sourceOffset);
+        if (awaitedSequences[source] == NO_PROOF && proof.lastSequence() <= state.getDeliveredSequence(source)) {
+            confirmProof(source, proof);
             return;
         }
-        ArrayDeque<Proof> proofs = waitingProofs.get(source);
+        ArrayDeque<SourceProof> proofs = waitingProofs.get(source);
         // A later proof replaces one of the same delta. After accepted data loss, an earlier proof can also name deltas
         // that will never arrive.
         while (!proofs.isEmpty()
-                && proofs.getLast().round() < round
-                && proofs.getLast().lastSequence() >= lastSequence) {
+                && proofs.getLast().round() < proof.round()
+                && proofs.getLast().lastSequence() >= proof.lastSequence()) {
             proofs.removeLast();
         }
         if (proofs.size() == MAX_WAITING_PROOFS) {
             // The oldest proofs stay, so that a replica that always lags still confirms some.
             proofs.removeLast();
         }
-        proofs.add(new Proof(round, sourceOffset, lastSequence));
+        proofs.add(proof);
         awaitedSequences[source] = proofs.getFirst().lastSequence();
     }
 
@@ -72,16 +72,15 @@ final class SecondaryFreshness implements Freshness {
     }
 
     @Override
-    public long getConfirmedRound() {
-        if (confirmedAtOffset != state.getOffset()) {
-            confirmedAtOffset = state.getOffset();
-            confirmedRound = Long.MAX_VALUE;
-            for (int source = 0; source < confirmedRounds.length; source++) {
-                confirmSource(source);
-                confirmedRound = Math.min(confirmedRound, confirmedRounds[source]);
+    public boolean isConfirmed(long round, char keyFingerprint) {
+        // The source that held up the previous read is the most likely to hold up this one.
+        for (int step = 0; step < confirmedRounds.length; step++) {
+            if (!isConfirmedBySource(blockingSource, round, keyFingerprint)) {
+                return false;
             }
+            blockingSource = (blockingSource + 1) % confirmedRounds.length;
         }
-        return confirmedRound;
+        return true;
     }
 
     @Override
@@ -95,18 +94,41 @@ final class SecondaryFreshness implements Freshness {
         return Math.max(confirmedOffsets[partition], state.getDeliveredOffset(partition)) >= offset;
     }
 
+    private long getConfirmedRound() {
+        if (confirmedAtOffset != state.getOffset()) {
+            confirmedAtOffset = state.getOffset();
+            confirmedRound = Long.MAX_VALUE;
+            for (int source = 0; source < confirmedRounds.length; source++) {
+                confirmSource(source);
+                confirmedRound = Math.min(confirmedRound, confirmedRounds[source]);
+            }
+        }
+        return confirmedRound;
+    }
+
+    private boolean isConfirmedBySource(int source, long round, char keyFingerprint) {
+        if (confirmedRounds[source] >= round) {
+            return true;
+        }
+        for (SourceProof proof : waitingProofs.get(source)) {
+            if (proof.round() >= round) {
+                return proof.findRequiredSequence(keyFingerprint) <= state.getDeliveredSequence(source);
+            }
+        }
+        return false;
+    }
+
     private void confirmSource(int source) {
         while (awaitedSequences[source] != NO_PROOF && awaitedSequences[source] <= state.getDeliveredSequence(source)) {
-            ArrayDeque<Proof> proofs = waitingProofs.get(source);
-            Proof proof = proofs.removeFirst();
-            confirmProof(source, proof.round(), proof.sourceOffset());
+            ArrayDeque<SourceProof> proofs = waitingProofs.get(source);
+            confirmProof(source, proofs.removeFirst());
             awaitedSequences[source] =
                     proofs.isEmpty() ? NO_PROOF : proofs.getFirst().lastSequence();
         }
     }
 
-    private void confirmProof(int source, long round, long sourceOffset) {
-        confirmedRounds[source] = Math.max(confirmedRounds[source], round);
-        confirmedOffsets[source] = Math.max(confirmedOffsets[source], sourceOffset);
+    private void confirmProof(int source, SourceProof proof) {
+        confirmedRounds[source] = Math.max(confirmedRounds[source], proof.round());
+        confirmedOffsets[source] = Math.max(confirmedOffsets[source], proof.sourceOffset());
     }
 }

@@ -11,7 +11,16 @@ import java.util.ArrayDeque;
 final class SourceProofResponder {
     private static final int MAX_WAITING_REQUESTS = 4096;
 
-    private record ProofRequest(int nodeId, long incarnation, long round, int[] destinations, long requiredRaftRound) {}
+    /** A destination that is further behind makes all reads wait for the earlier deltas. */
+    private static final int MAX_KEY_FINGERPRINTS = 128;
+
+    private record ProofRequest(
+            int nodeId,
+            long incarnation,
+            long round,
+            int[] destinations,
+            long[] deliveredSequences,
+            long requiredRaftRound) {}
 
     private final ShardContext context;
     private final int partition;
@@ -33,9 +42,11 @@ final class SourceProofResponder {
         long incarnation = body.readLong();
         long round = body.readLong();
         int[] destinations = new int[body.readCount()];
+        long[] deliveredSequences = new long[destinations.length];
         for (int index = 0; index < destinations.length; index++) {
             destinations[index] = context.readPartition(body);
-            trimmer.recordDelivery(destinations[index], body.readVarLong());
+            deliveredSequences[index] = body.readVarLong();
+            trimmer.recordDelivery(destinations[index], deliveredSequences[index]);
             if (body.readBoolean()) {
                 deltaSender.renewSubscription(destinations[index], fromNodeId, body.readVarLong(), nowNanos);
             } else {
@@ -48,7 +59,8 @@ final class SourceProofResponder {
         if (requests.size() == MAX_WAITING_REQUESTS) {
             requests.remove();
         }
-        requests.add(new ProofRequest(fromNodeId, incarnation, round, destinations, raft.requestFreshnessRound()));
+        requests.add(new ProofRequest(
+                fromNodeId, incarnation, round, destinations, deliveredSequences, raft.requestFreshnessRound()));
     }
 
     void sendProofs(PartitionState state) {
@@ -58,9 +70,12 @@ final class SourceProofResponder {
                     .beginMessage(PeerMessageType.SOURCE_PROOF, request.nodeId(), request.destinations()[0]);
             body.writeLong(request.incarnation()).writeLong(request.round());
             body.writeVarLong(partition).writeVarLong(state.getOffset());
-            for (int destination : request.destinations()) {
+            for (int index = 0; index < request.destinations().length; index++) {
+                int destination = request.destinations()[index];
                 body.writeVarLong(destination).writeVarLong(state.getLastDeltaSequence(destination));
                 body.writeVarLong(state.getTrimmedSequence(destination));
+                state.writeKeyFingerprints(
+                        destination, request.deliveredSequences()[index], MAX_KEY_FINGERPRINTS, body);
             }
             context.messenger().endMessage();
         }

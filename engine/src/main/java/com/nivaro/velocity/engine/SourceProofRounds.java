@@ -112,8 +112,10 @@ final class SourceProofRounds {
             Replica replica = replicasByPartition[context.readPartition(body)];
             long lastSequence = body.readVarLong();
             long trimmedSequence = body.readVarLong();
+            byte[] keyFingerprints = body.readSizedBytes();
             if (replica != null) {
-                replica.getReads().addSourceProof(source, round, sourceOffset, lastSequence);
+                replica.getReads()
+                        .addSourceProof(source, new SourceProof(round, sourceOffset, lastSequence, keyFingerprints));
                 replica.skipLostDeltas(source, trimmedSequence, nowNanos);
             }
         }

@@ -14,6 +14,7 @@ final class DeltaChunk {
     private final int[] boundaries = new int[CAPACITY + 1];
 
     private final long[] sourceOffsets = new long[CAPACITY];
+    private final char[] keyFingerprints = new char[CAPACITY];
 
     /** Returns the highest index that shares a chunk with {@code index}. */
     static long getEndIndex(long index) {
@@ -24,15 +25,20 @@ final class DeltaChunk {
         content.clear();
     }
 
-    void addDelta(long index, long sourceOffset, byte[] array, int offset, int length) {
+    void addDelta(long index, long sourceOffset, char keyFingerprint, byte[] array, int offset, int length) {
         int slot = getSlot(index);
         sourceOffsets[slot] = sourceOffset;
+        keyFingerprints[slot] = keyFingerprint;
         boundaries[slot] = content.getSize();
         boundaries[slot + 1] = content.writeBytes(array, offset, length).getSize();
     }
 
     long getSourceOffset(long index) {
         return sourceOffsets[getSlot(index)];
+    }
+
+    char getKeyFingerprint(long index) {
+        return keyFingerprints[getSlot(index)];
     }
 
     int getSizeBytes(long firstIndex, long lastIndex) {

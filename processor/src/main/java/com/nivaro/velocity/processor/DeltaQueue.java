@@ -42,13 +42,13 @@ final class DeltaQueue {
         return sizeBytes;
     }
 
-    void addDelta(long sourceOffset, byte[] array, int offset, int length) {
+    void addDelta(long sourceOffset, char keyFingerprint, byte[] array, int offset, int length) {
         long index = lastIndex + 1;
         DeltaChunk chunk = ring[getRingIndex(index)];
         if (chunk == null || lastIndex == DeltaChunk.getEndIndex(lastIndex)) {
             chunk = addChunk(index);
         }
-        chunk.addDelta(index, sourceOffset, array, offset, length);
+        chunk.addDelta(index, sourceOffset, keyFingerprint, array, offset, length);
         lastIndex = index;
         lastSequence = index + Timelines.getSequenceBase(sourceOffset);
         sizeBytes += length;
@@ -65,6 +65,15 @@ final class DeltaQueue {
         header.writeHeader(writer);
         for (long index = startIndex + 1; index <= endIndex; index = DeltaChunk.getEndIndex(index) + 1) {
             getChunk(index).writeDeltas(index, Math.min(endIndex, DeltaChunk.getEndIndex(index)), writer);
+        }
+    }
+
+    /** Writes the sized {@link KeyFingerprints} of at most {@code maxCount} deltas after {@code afterSequence}, newest first. */
+    void writeKeyFingerprints(long afterSequence, int maxCount, ByteWriter writer) {
+        long count = Math.min(lastIndex - findIndex(afterSequence), maxCount);
+        writer.writeVarLong(count * Character.BYTES);
+        for (long index = lastIndex; index > lastIndex - count; index--) {
+            KeyFingerprints.writeFingerprint(getChunk(index).getKeyFingerprint(index), writer);
         }
     }
 
@@ -121,7 +130,7 @@ final class DeltaQueue {
             sourceOffset += metadata.readVarLong();
             int start = metadata.getOffset();
             metadata.skipBytes(metadata.readVarInt());
-            addDelta(sourceOffset, metadata.getArray(), start, metadata.getOffset() - start);
+            addDelta(sourceOffset, KeyFingerprints.ANY_KEY, metadata.getArray(), start, metadata.getOffset() - start);
         }
     }
 

@@ -125,7 +125,6 @@ final class EventAggregator {
     private void addDelta(KeyWindows secondary, int kind, long time) {
         input.clear();
         secondary.writeInput(kind, keyValue.getArray(), 0, keyValue.getSize(), time, input);
-        int destination = outbox.findDestination(keyValue.getArray(), 0, keyValue.getSize());
-        outbox.addDelta(destination, progress.getOffset(), input);
+        outbox.addDelta(keyValue, progress.getOffset(), input);
     }
 }

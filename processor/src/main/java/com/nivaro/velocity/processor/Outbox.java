@@ -47,20 +47,19 @@ final class Outbox {
         return sizeBytes;
     }
 
-    /** Returns the partition of a secondary key. */
-    int findDestination(byte[] array, int keyOffset, int keyLength) {
-        return ClusterLayout.findPartition(array, keyOffset, keyLength, queues.length);
-    }
-
-    void addDelta(int destination, long sourceOffset, ByteWriter input) {
-        queues[destination].addDelta(sourceOffset, input.getArray(), 0, input.getSize());
-        copySequences(destination);
-        sizeBytes += input.getSize();
+    /** Queues {@code input} for the partition of the encoded secondary {@code key}. */
+    void addDelta(ByteWriter key, long sourceOffset, ByteWriter input) {
+        long keyHash = ClusterLayout.hashKey(key.getArray(), 0, key.getSize());
+        enqueueDelta(
+                ClusterLayout.findPartition(keyHash, queues.length),
+                sourceOffset,
+                KeyFingerprints.fromKeyHash(keyHash),
+                input);
     }
 
     void broadcastDelta(long sourceOffset, ByteWriter input) {
         for (int destination = 0; destination < queues.length; destination++) {
-            addDelta(destination, sourceOffset, input);
+            enqueueDelta(destination, sourceOffset, KeyFingerprints.ANY_KEY, input);
         }
     }
 
@@ -68,6 +67,15 @@ final class Outbox {
         batch.destination = destination;
         queues[destination].writeBatch(afterSequence, maxBytes, batch, writer);
         return batch.getLastSequence();
+    }
+
+    void writeKeyFingerprints(int destination, long afterSequence, int maxCount, ByteWriter writer) {
+        // With many partitions most queues have nothing new, and reading them would miss the cache.
+        if (afterSequence >= lastSequences[destination]) {
+            writer.writeVarLong(0);
+        } else {
+            queues[destination].writeKeyFingerprints(afterSequence, maxCount, writer);
+        }
     }
 
     void writeTrimCommand(long[] sequenceByDestination, ByteWriter entry) {
@@ -101,6 +109,12 @@ final class Outbox {
             copySequences(destination);
             sizeBytes += queues[destination].getSizeBytes();
         }
+    }
+
+    private void enqueueDelta(int destination, long sourceOffset, char keyFingerprint, ByteWriter input) {
+        queues[destination].addDelta(sourceOffset, keyFingerprint, input.getArray(), 0, input.getSize());
+        copySequences(destination);
+        sizeBytes += input.getSize();
     }
 
     private void copySequences(int destination) {

@@ -151,6 +151,11 @@ public final class PartitionState implements AutoCloseable {
         return components.outbox().getTrimmedSequence(destination);
     }
 
+    /** Writes the sized {@link KeyFingerprints} of at most {@code maxCount} deltas after {@code afterSequence}, newest first. */
+    public void writeKeyFingerprints(int destination, long afterSequence, int maxCount, ByteWriter out) {
+        components.outbox().writeKeyFingerprints(destination, afterSequence, maxCount, out);
+    }
+
     /** Returns the encoded size of the deltas that have not been trimmed. */
     public long getOutboxBytes() {
         return components.outbox().getSizeBytes();

@@ -11,6 +11,11 @@ public interface PreparedRead {
     /** Returns whether the answer depends on deltas from other partitions. */
     boolean isSecondaryKey();
 
+    /** Returns the {@linkplain KeyFingerprints fingerprint} of the deltas that can change the answer. */
+    default char getKeyFingerprint() {
+        return KeyFingerprints.ANY_KEY;
+    }
+
     /**
      * Writes the answer after its position and freshness, from the partition's current state.
      *

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Limits;
@@ -124,6 +125,11 @@ final class ReadRequests {
         @Override
         public boolean isSecondaryKey() {
             return keyIndex > 0;
+        }
+
+        @Override
+        public char getKeyFingerprint() {
+            return KeyFingerprints.fromKeyHash(ClusterLayout.hashKey(key, 0, key.length));
         }
 
         @Override

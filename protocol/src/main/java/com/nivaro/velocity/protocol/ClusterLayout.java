@@ -107,9 +107,18 @@ public final class ClusterLayout {
      * is the CRC-32C of the bytes, mixed by multiplication, and its top 16 bits are the key's slot.
      */
     public static int findPartition(byte[] array, int offset, int length, int partitionCount) {
+        return findPartition(hashKey(array, offset, length), partitionCount);
+    }
+
+    /** Returns the unsigned 32-bit hash of an encoded key. */
+    public static long hashKey(byte[] array, int offset, int length) {
         CRC32C checksum = new CRC32C();
         checksum.update(array, offset, length);
-        long slot = (checksum.getValue() * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS);
+        return checksum.getValue();
+    }
+
+    public static int findPartition(long keyHash, int partitionCount) {
+        long slot = (keyHash * 0x9E3779B97F4A7C15L) >>> (Long.SIZE - SLOT_BITS);
         return (int) ((slot * partitionCount) >>> SLOT_BITS);
     }
 

@@ -47,7 +47,7 @@ class DeltaSubscriptionTest {
     @Test
     void trimsTheOutboxWhileTheDestinationReplicaInTheSourceOwnersZoneIsDown() {
         try (Scenario scenario = MoveScenariosTest.createScenario()) {
-            moveReplica(scenario, 1, 4);
+            scenario.moveReplica(1, 4);
             scenario.cluster.getNode(4).kill();
             assertDeliveryAndTrim(scenario);
             scenario.cluster.getNode(4).start();
@@ -57,8 +57,8 @@ class DeltaSubscriptionTest {
     @Test
     void handsOverADestinationWhoseOwnerReachesNoReplicaOfASource() {
         try (Scenario scenario = createScenarioWithSourceOnNode5()) {
-            moveReplica(scenario, 0, 4);
-            moveReplica(scenario, 0, 6);
+            scenario.moveReplica(0, 4);
+            scenario.moveReplica(0, 6);
             scenario.network.enableCutDetection();
             for (int nodeId = 4; nodeId <= 6; nodeId++) {
                 scenario.network.cutLink(2, nodeId);
@@ -74,13 +74,8 @@ class DeltaSubscriptionTest {
 
     private static Scenario createScenarioWithSourceOnNode5() {
         Scenario scenario = MoveScenariosTest.createScenario();
-        moveReplica(scenario, 0, 5);
+        scenario.moveReplica(0, 5);
         return scenario;
-    }
-
-    private static void moveReplica(Scenario scenario, int partition, int nodeId) {
-        scenario.cluster.getMetadata().moveReplica(partition, nodeId);
-        scenario.simulation.waitUntil("the move is complete", scenario.cluster.getMetadata()::isSettled);
     }
 
     private static void assertDeliveryAndTrim(Scenario scenario) {

@@ -48,9 +48,14 @@ final class Scenario implements AutoCloseable {
 
     /** Returns a key of {@code partition}, whose preferred owner is node {@code partition + 1}. */
     String findKey(int partition) {
+        return findKey(partition, 0);
+    }
+
+    String findKey(int partition, int skipCount) {
         return IntStream.iterate(0, index -> index + 1)
                 .mapToObj(index -> "key-" + index)
                 .filter(key -> cluster.getLayout().findPartition(key) == partition)
+                .skip(skipCount)
                 .findFirst()
                 .orElseThrow();
     }
@@ -86,6 +91,11 @@ final class Scenario implements AutoCloseable {
         call.accept(responses::add);
         simulation.waitUntil("the response arrives", () -> !responses.isEmpty());
         return responses.getFirst();
+    }
+
+    void moveReplica(int partition, int nodeId) {
+        cluster.getMetadata().moveReplica(partition, nodeId);
+        simulation.waitUntil("the move is complete", cluster.getMetadata()::isSettled);
     }
 
     void runForMillis(long millis) {

@@ -34,7 +34,8 @@ public final class PeerFrameTarget implements FuzzTarget {
                         encodeBytes(0, 2, 2, 0).writeLong(Scheduler.toWallMillis(0)),
                         encodeBytes(0, 4, 2, 0, 0, 1, 1, 2),
                         encodeBytes(0, 5, 2, 0).writeLong(1).writeLong(2).writeBytes(new byte[] {1, 0, 0, 1, 0}),
-                        encodeBytes(0, 6, 2, 0).writeLong(1).writeLong(2).writeInt(0x01010100),
+                        encodeBytes(0, 6, 2, 0).writeLong(1).writeLong(2).writeBytes(new byte[] {0, 1, 0, 1, 0, 2, 7, 7
+                        }),
                         forwardedAppend,
                         encodeBytes(1, 1, 1, 0, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0),
                         encodeBytes(0, 1, 2, 0, 2, 1, 4, 1, 1, 0, 0, 0)

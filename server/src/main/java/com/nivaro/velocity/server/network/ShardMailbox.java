@@ -38,8 +38,9 @@ final class ShardMailbox {
         queuedBytes.addAndGet(-frames.length);
         ByteReader reader = new ByteReader(frames);
         while (reader.hasRemaining()) {
+            reader.readFrame(frame);
             try {
-                receiver.accept(reader.readFrame(frame));
+                receiver.accept(frame);
             } catch (MalformedDataException exception) {
                 // A shard forwards a peer's frame without validating its body.
                 LOGGER.warn("dropping an invalid forwarded frame: {}", exception.getMessage());

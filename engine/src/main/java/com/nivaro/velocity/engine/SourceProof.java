@@ -1,0 +1,18 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.processor.KeyFingerprints;
+
+/**
+ * The deltas that a source had produced for one destination at some instant after {@code round} started.
+ *
+ * @param keyFingerprints of the delta {@code lastSequence} and some before it, newest first
+ */
+record SourceProof(long round, long sourceOffset, long lastSequence, byte[] keyFingerprints) {
+    /**
+     * Returns an upper bound of the last of these deltas that can change a key. It is not exact where sequence numbers
+     * have a gap, or before the listed fingerprints.
+     */
+    long findRequiredSequence(char keyFingerprint) {
+        return lastSequence - KeyFingerprints.countLeadingMismatches(keyFingerprints, keyFingerprint);
+    }
+}
