@@ -5,7 +5,7 @@ import com.nivaro.velocity.processor.KeyFingerprints;
 /**
  * The deltas that a source had produced for one destination at some instant after {@code round} started.
  *
- * @param keyFingerprints of the delta {@code lastSequence} and some before it, newest first
+ * @param keyFingerprints of some consecutive deltas that end with {@code lastSequence}
  */
 record SourceProof(long round, long sourceOffset, long lastSequence, byte[] keyFingerprints) {
     /**
@@ -13,6 +13,6 @@ record SourceProof(long round, long sourceOffset, long lastSequence, byte[] keyF
      * have a gap, or before the listed fingerprints.
      */
     long findRequiredSequence(char keyFingerprint) {
-        return lastSequence - KeyFingerprints.countLeadingMismatches(keyFingerprints, keyFingerprint);
+        return lastSequence - KeyFingerprints.countTrailingMismatches(keyFingerprints, keyFingerprint);
     }
 }

@@ -14,7 +14,7 @@ final class DeltaChunk {
     private final int[] boundaries = new int[CAPACITY + 1];
 
     private final long[] sourceOffsets = new long[CAPACITY];
-    private final char[] keyFingerprints = new char[CAPACITY];
+    private final byte[] keyFingerprints = new byte[CAPACITY * Character.BYTES];
 
     /** Returns the highest index that shares a chunk with {@code index}. */
     static long getEndIndex(long index) {
@@ -28,7 +28,7 @@ final class DeltaChunk {
     void addDelta(long index, long sourceOffset, char keyFingerprint, byte[] array, int offset, int length) {
         int slot = getSlot(index);
         sourceOffsets[slot] = sourceOffset;
-        keyFingerprints[slot] = keyFingerprint;
+        KeyFingerprints.setFingerprint(keyFingerprints, slot, keyFingerprint);
         boundaries[slot] = content.getSize();
         boundaries[slot + 1] = content.writeBytes(array, offset, length).getSize();
     }
@@ -37,8 +37,9 @@ final class DeltaChunk {
         return sourceOffsets[getSlot(index)];
     }
 
-    char getKeyFingerprint(long index) {
-        return keyFingerprints[getSlot(index)];
+    void writeKeyFingerprints(long firstIndex, long lastIndex, ByteWriter writer) {
+        int count = getSlot(lastIndex) - getSlot(firstIndex) + 1;
+        writer.writeBytes(keyFingerprints, getSlot(firstIndex) * Character.BYTES, count * Character.BYTES);
     }
 
     int getSizeBytes(long firstIndex, long lastIndex) {

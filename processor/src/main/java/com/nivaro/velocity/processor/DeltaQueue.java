@@ -68,12 +68,12 @@ final class DeltaQueue {
         }
     }
 
-    /** Writes the sized {@link KeyFingerprints} of at most {@code maxCount} deltas after {@code afterSequence}, newest first. */
+    /** Writes the sized {@link KeyFingerprints} of the last deltas after {@code afterSequence}, up to {@code maxCount}. */
     void writeKeyFingerprints(long afterSequence, int maxCount, ByteWriter writer) {
         long count = Math.min(lastIndex - findIndex(afterSequence), maxCount);
         writer.writeVarLong(count * Character.BYTES);
-        for (long index = lastIndex; index > lastIndex - count; index--) {
-            KeyFingerprints.writeFingerprint(getChunk(index).getKeyFingerprint(index), writer);
+        for (long index = lastIndex - count + 1; index <= lastIndex; index = DeltaChunk.getEndIndex(index) + 1) {
+            getChunk(index).writeKeyFingerprints(index, Math.min(lastIndex, DeltaChunk.getEndIndex(index)), writer);
         }
     }
 

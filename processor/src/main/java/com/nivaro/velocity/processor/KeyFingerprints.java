@@ -1,6 +1,8 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.protocol.ByteWriter;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 
 /**
  * Lists of 16-bit hashes of secondary keys, two bytes each. Unequal fingerprints prove that a delta does not change the
@@ -10,21 +12,25 @@ public final class KeyFingerprints {
     /** Matches every key. */
     public static final char ANY_KEY = 0;
 
+    private static final VarHandle CHARS = MethodHandles.byteArrayViewVarHandle(char[].class, ByteOrder.LITTLE_ENDIAN);
+
     private KeyFingerprints() {}
 
     static char fromKeyHash(long keyHash) {
         return (char) keyHash;
     }
 
-    static void writeFingerprint(char fingerprint, ByteWriter writer) {
-        writer.writeByte(fingerprint & 0xFF).writeByte(fingerprint >>> Byte.SIZE);
+    static void setFingerprint(byte[] list, int index, char fingerprint) {
+        CHARS.set(list, index * Character.BYTES, fingerprint);
     }
 
-    /** Returns the number of fingerprints at the start of {@code list} that do not match {@code fingerprint}. */
-    public static int countLeadingMismatches(byte[] list, char fingerprint) {
+    /** Returns the number of fingerprints at the end of {@code list} that do not match {@code fingerprint}. */
+    public static int countTrailingMismatches(byte[] list, char fingerprint) {
         int count = 0;
-        for (int offset = 0; fingerprint != ANY_KEY && offset + 1 < list.length; offset += Character.BYTES) {
-            char listed = (char) ((list[offset] & 0xFF) | (list[offset + 1] << Byte.SIZE));
+        for (int offset = list.length - Character.BYTES;
+                fingerprint != ANY_KEY && offset >= 0;
+                offset -= Character.BYTES) {
+            char listed = (char) CHARS.get(list, offset);
             if (listed == fingerprint || listed == ANY_KEY) {
                 break;
             }

@@ -151,7 +151,7 @@ public final class PartitionState implements AutoCloseable {
         return components.outbox().getTrimmedSequence(destination);
     }
 
-    /** Writes the sized {@link KeyFingerprints} of at most {@code maxCount} deltas after {@code afterSequence}, newest first. */
+    /** Writes the sized {@link KeyFingerprints} of the last deltas after {@code afterSequence}, up to {@code maxCount}. */
     public void writeKeyFingerprints(int destination, long afterSequence, int maxCount, ByteWriter out) {
         components.outbox().writeKeyFingerprints(destination, afterSequence, maxCount, out);
     }
