@@ -10,22 +10,21 @@ import com.nivaro.velocity.testkit.os.CpuSet;
  * @param senders {@link CpuSet#UNPINNED} if the senders share the clients' CPUs
  */
 public record ToolCpus(CpuSet delayLine, CpuSet senders, CpuSet clients) {
-    private static final int MIN_CLIENT_CPU_COUNT = 4;
+    private static final int MIN_DIVIDED_CPU_COUNT = 7;
+    private static final int MIN_CPU_COUNT_WITH_SENDERS = 10;
 
-    /** Thousands of connections need two delay line threads per zone, and seven CPUs for their clients. */
-    private static final int MIN_CPU_COUNT_FOR_TWO_QUEUES = 16;
+    /** With fewer, the six client threads decide the tail from 750,000/s on ({@code journal/load-generator.md}). */
+    private static final int MIN_CLIENT_CPU_COUNT = 5;
 
     public static ToolCpus divideCpus(CpuSet cpus) {
-        int zoneCount = ClusterLayout.ZONE_COUNT;
-        int dedicatedCount = Math.clamp((cpus.getCount() - MIN_CLIENT_CPU_COUNT) / zoneCount, 0, 2) * zoneCount;
-        int delayLineCount = Math.min(zoneCount, dedicatedCount);
-        if (cpus.getCount() >= MIN_CPU_COUNT_FOR_TWO_QUEUES) {
-            dedicatedCount += zoneCount;
-            delayLineCount += zoneCount;
+        if (cpus.getCount() < MIN_DIVIDED_CPU_COUNT) {
+            return new ToolCpus(cpus, CpuSet.UNPINNED, cpus);
         }
+        int senderCount = cpus.getCount() < MIN_CPU_COUNT_WITH_SENDERS ? 0 : ClusterLayout.ZONE_COUNT;
+        int delayLineCount = Math.min(ClusterLayout.ZONE_COUNT, cpus.getCount() - senderCount - MIN_CLIENT_CPU_COUNT);
         return new ToolCpus(
-                dedicatedCount == 0 ? cpus : cpus.getSubset(0, delayLineCount),
-                cpus.getSubset(delayLineCount, dedicatedCount),
-                cpus.getSubset(dedicatedCount, cpus.getCount()));
+                cpus.getSubset(0, delayLineCount),
+                cpus.getSubset(delayLineCount, delayLineCount + senderCount),
+                cpus.getSubset(delayLineCount + senderCount, cpus.getCount()));
     }
 }
