@@ -255,9 +255,10 @@ final class Dispatcher {
         boolean resolved = request.pendingMask == 0 && !request.isOutcomeUnknown();
         if (!refusal.isRetryable()
                 || request.kind == Request.Kind.OPERATOR
-                || (expired && request.pendingMask == 0)
                 || (overloaded && resolved && !overloadRetryBudget.tryAcquireAttempt())) {
             failRequest(request, refusal);
+        } else if (expired && request.pendingMask == 0) {
+            failRequest(request, describeTimeout(request));
         } else if (overloaded) {
             schedule(request, nowNanos + OVERLOAD_BACKOFF.computeDelayNanos(request.retryCount++));
         } else if (canTryAnotherReplica(request)) {
