@@ -86,7 +86,7 @@ public final class PartitionStore implements AutoCloseable {
         paths.deleteObsoleteFiles(manifest);
         sender = new CheckpointSender(transferPacer, trash::discardPath);
         receiver = new CheckpointReceiver(paths.getIncoming(), transferPacer);
-        store = StoreDirectory.openDirectory(paths.getStore(manifest), manifest, rocksOptions, writePacer);
+        store = StoreDirectory.openDirectory(paths.getStore(manifest), manifest, rocksOptions, writePacer, trash);
     }
 
     /** Returns whether opening found damage and reset the partition to empty. */
@@ -158,7 +158,7 @@ public final class PartitionStore implements AutoCloseable {
                     commitManifest(current.prepareCheckpoint(manifest, point, cut));
                 } catch (IOException failure) {
                     if (DiskFullException.isDiskFull(failure)) {
-                        // Deletes the partial files, so that they do not keep the last free space from the WAL.
+                        // Discards the partial files, so that they do not keep the last free space from the WAL.
                         completeCheckpoint(current);
                     }
                     throw failure;
@@ -340,7 +340,7 @@ public final class PartitionStore implements AutoCloseable {
     private StoreDirectory openAndCommit(Manifest next, boolean verifiesRecords) throws IOException {
         StoreDirectory opened = null;
         try {
-            opened = StoreDirectory.openDirectory(paths.getStore(next), next, rocksOptions, writePacer);
+            opened = StoreDirectory.openDirectory(paths.getStore(next), next, rocksOptions, writePacer, trash);
             if (verifiesRecords) {
                 opened.getDatabase().verifyChecksums();
             }

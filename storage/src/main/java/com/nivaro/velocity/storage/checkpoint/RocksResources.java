@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.FileShrinker;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.util.Objects;
@@ -50,7 +51,7 @@ final class RocksResources implements AutoCloseable {
         try {
             // Deleting a large file at once delays the WAL's fsync, so obsolete files shrink in paced steps.
             fileManager = new SstFileManager(
-                    Env.getDefault(), null, settings.getDeletionBytesPerSecond(), NEVER, Trash.STEP_BYTES);
+                    Env.getDefault(), null, settings.getDeletionBytesPerSecond(), NEVER, FileShrinker.STEP_BYTES);
         } catch (RocksDBException cause) {
             throw new IOException("cannot create RocksDB's file manager", cause);
         }

@@ -26,18 +26,21 @@ import org.rocksdb.Options;
 final class StoreDirectory implements AutoCloseable {
     private final Path path;
     private final Pacer pacer;
+    private final Trash trash;
     private final RecordDatabase database;
     private final KeyFilter keyFilter;
 
-    private StoreDirectory(Path path, Pacer pacer, RecordDatabase database) {
+    private StoreDirectory(Path path, Pacer pacer, Trash trash, RecordDatabase database) {
         this.path = path;
         this.pacer = pacer;
+        this.trash = trash;
         this.database = database;
         keyFilter = new KeyFilter(path, pacer);
     }
 
     /** Verifies everything but RocksDB's data blocks, and completes an interrupted checkpoint. */
-    static StoreDirectory openDirectory(Path path, Manifest manifest, Options options, Pacer pacer) throws IOException {
+    static StoreDirectory openDirectory(Path path, Manifest manifest, Options options, Pacer pacer, Trash trash)
+            throws IOException {
         if (manifest.checkpoint() == null) {
             Files.createDirectories(path);
             Directories.syncPath(path.resolveSibling("."));
@@ -46,7 +49,7 @@ final class StoreDirectory implements AutoCloseable {
         }
         Path databasePath = path.resolve(RecordDatabase.DIRECTORY_NAME);
         var store = new StoreDirectory(
-                path, pacer, RecordDatabase.openDatabase(databasePath, options, manifest.recordSequence() == 0));
+                path, pacer, trash, RecordDatabase.openDatabase(databasePath, options, manifest.recordSequence() == 0));
         try {
             store.keyFilter.loadStages(manifest.filterStages());
             store.replayWindowChunks(manifest, _ -> {});
@@ -118,7 +121,7 @@ final class StoreDirectory implements AutoCloseable {
                 purgeTime);
     }
 
-    /** Ingests the records of a committed manifest and deletes the files that it does not refer to. Idempotent. */
+    /** Ingests the records of a committed manifest and discards the files that it does not refer to. Idempotent. */
     void completeCheckpoint(Manifest manifest) throws IOException {
         Path recordFile = getRecordFile(manifest.recordSequence());
         if (database.readSequence() < manifest.recordSequence() && Files.exists(recordFile)) {
@@ -131,7 +134,11 @@ final class StoreDirectory implements AutoCloseable {
         }
         Set<String> retainedNames = new HashSet<>(manifest.listFileNames());
         retainedNames.add(RecordDatabase.DIRECTORY_NAME);
-        Directories.deleteChildrenExcept(path, retainedNames);
+        for (Path child : Directories.listChildren(path)) {
+            if (!retainedNames.contains(child.getFileName().toString())) {
+                trash.discardPath(child);
+            }
+        }
     }
 
     /** Fills the empty directory {@code target} with hard links to the files of a completed checkpoint. */

@@ -4,15 +4,12 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.DirectInputStream;
+import com.nivaro.velocity.storage.file.DirectOutputStream;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.EOFException;
 import java.io.IOException;
-import java.io.RandomAccessFile;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.nio.channels.FileChannel;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -55,8 +52,7 @@ public record TransferFile(String name, long byteCount) {
 
     /** Offers the hash of each block of {@code path} until the receiver lacks one, and then sends the rest. */
     public void sendContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
-        // The kernel's read-ahead for a cached file can be megabytes per request, which delays the WAL's fsync.
-        try (FileChannel content = DirectFiles.openDirect(path, StandardOpenOption.READ)) {
+        try (var content = new DirectInputStream(path)) {
             boolean isPresent = true;
             for (long offset = 0; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
                 byte[] block = readBlock(content, offset);
@@ -75,34 +71,32 @@ public record TransferFile(String name, long byteCount) {
 
     /** Makes {@code path} a synced copy of the sender's file, and keeps the blocks that it has already. */
     public void receiveContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
-        try (var content = new RandomAccessFile(path.toFile(), "rw")) {
-            long offset = skipPresentBlocks(stream, content);
-            content.setLength(offset);
-            content.seek(offset);
+        long offset = skipPresentBlocks(stream, Files.write(path, new byte[0], StandardOpenOption.CREATE));
+        try (var content = new DirectOutputStream(path, offset, pacer)) {
             for (; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
                 byte[] block = stream.receiveMessage();
                 if (block.length != getBlockBytes(offset)) {
                     throw new MalformedDataException("block of %s at offset=%d has %d bytes, expected %d"
                             .formatted(name, offset, block.length, getBlockBytes(offset)));
                 }
-                pacer.acquireBytes(block.length);
                 content.write(block);
-                content.getChannel().force(false);
             }
-            content.getChannel().force(true);
+            content.finishFile();
         }
     }
 
     /** Returns the length of the prefix of {@code content} that equals the sender's file. */
-    private long skipPresentBlocks(TransferStream stream, RandomAccessFile content) throws IOException {
+    private long skipPresentBlocks(TransferStream stream, Path path) throws IOException {
         long offset = 0;
         boolean isPresent = true;
-        while (isPresent && offset < byteCount) {
-            long hash = new ByteReader(stream.receiveMessage()).readLong();
-            long end = offset + getBlockBytes(offset);
-            isPresent = end <= content.length() && hash == hashBlock(readBlock(content.getChannel(), offset));
-            stream.sendBoolean(isPresent);
-            offset = isPresent ? end : offset;
+        try (var content = new DirectInputStream(path)) {
+            while (isPresent && offset < byteCount) {
+                long hash = new ByteReader(stream.receiveMessage()).readLong();
+                long end = offset + getBlockBytes(offset);
+                isPresent = end <= content.getFileBytes() && hash == hashBlock(readBlock(content, offset));
+                stream.sendBoolean(isPresent);
+                offset = isPresent ? end : offset;
+            }
         }
         return offset;
     }
@@ -111,16 +105,12 @@ public record TransferFile(String name, long byteCount) {
         return (int) Math.min(TransferStream.BLOCK_BYTES, byteCount - offset);
     }
 
-    /** Requests a whole block even at the end of the file, because direct I/O needs an aligned length. */
-    private byte[] readBlock(FileChannel content, long offset) throws IOException {
-        int length = getBlockBytes(offset);
-        try (Arena arena = Arena.ofConfined()) {
-            MemorySegment block = arena.allocate(TransferStream.BLOCK_BYTES, DirectFiles.BLOCK_BYTES);
-            if (content.read(block.asByteBuffer(), offset) < length) {
-                throw new EOFException("%s is shorter than byteCount=%d".formatted(name, byteCount));
-            }
-            return block.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE);
+    private byte[] readBlock(InputStream content, long offset) throws IOException {
+        byte[] block = new byte[getBlockBytes(offset)];
+        if (content.readNBytes(block, 0, block.length) < block.length) {
+            throw new EOFException("%s is shorter than byteCount=%d".formatted(name, byteCount));
         }
+        return block;
     }
 
     /** Identifies a block well enough to skip it; the CRC that protects a message would not. */

@@ -1,15 +1,14 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.FileShrinker;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -18,12 +17,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Deletes directories in the background at a limited rate, because freeing gigabytes at once delays the WAL's fsync
+ * Deletes files in the background at a limited rate, because freeing gigabytes at once delays the WAL's fsync
  * ({@code journal/library-review.md}). Thread-safe.
  */
 final class Trash implements AutoCloseable {
-    static final long STEP_BYTES = 8 << 20;
-
     private static final Logger LOGGER = LoggerFactory.getLogger(Trash.class);
 
     private final Path directory;
@@ -86,27 +83,18 @@ final class Trash implements AutoCloseable {
                 Directories.listChildren(path).forEach(this::deleteTree);
             } else if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
                     && Files.getAttribute(path, "unix:nlink").equals(1)) {
-                shrinkFile(path);
+                deleteInSteps(path);
             }
-            Files.delete(path);
+            Files.deleteIfExists(path);
         } catch (IOException failure) {
             logFailure(path, failure);
         }
     }
 
-    /** Syncs each step, because the file system would otherwise discard the blocks of many steps in one commit. */
-    private void shrinkFile(Path path) throws IOException {
-        long byteCount = Files.size(path);
-        if (byteCount > STEP_BYTES) {
-            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
-                while (byteCount > STEP_BYTES) {
-                    pacer.acquireBytes(STEP_BYTES);
-                    byteCount -= STEP_BYTES;
-                    channel.truncate(byteCount).force(true);
-                }
-            }
+    private void deleteInSteps(Path path) throws IOException {
+        for (long byteCount = Files.size(path); byteCount > 0; byteCount = FileShrinker.shrinkFile(path)) {
+            pacer.acquireBytes(Math.min(byteCount, FileShrinker.STEP_BYTES));
         }
-        pacer.acquireBytes(byteCount);
     }
 
     private void logFailure(Path path, IOException failure) {

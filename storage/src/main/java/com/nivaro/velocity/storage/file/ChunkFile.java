@@ -1,13 +1,10 @@
 package com.nivaro.velocity.storage.file;
 
 import com.nivaro.velocity.protocol.LittleEndian;
-import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -28,7 +25,7 @@ public final class ChunkFile {
     public static void writeChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
         // Truncating in place would also change a hard link that a transfer is reading.
         Files.deleteIfExists(path);
-        try (var output = new DirectOutputStream(path, pacer)) {
+        try (var output = new DirectOutputStream(Files.createFile(path), 0, pacer)) {
             var checksum = new CRC32C();
             for (byte[] chunk : chunks) {
                 writeChunk(output, chunk.length, chunk, checksum);
@@ -40,10 +37,9 @@ public final class ChunkFile {
 
     /** Passes each chunk to {@code consumer} after verifying it. */
     public static void readChunks(Path path, Consumer<byte[]> consumer) throws IOException {
-        try (FileChannel channel = FileChannel.open(path)) {
-            var input = new BufferedInputStream(Channels.newInputStream(channel));
+        try (var input = new DirectInputStream(path)) {
             // By now, path may name a newer and shorter file.
-            long fileBytes = channel.size();
+            long fileBytes = input.getFileBytes();
             var checksum = new CRC32C();
             while (true) {
                 byte[] lengthBytes = readBytes(input, Integer.BYTES);

@@ -5,24 +5,25 @@ import java.io.OutputStream;
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 
 /**
- * Writes a new file at a limited rate and past the page cache, whose growth would stall the whole node ({@code
+ * Writes a file at a limited rate and past the page cache, whose growth would stall the whole node ({@code
  * journal/background-io.md}). The file is complete only after {@link #finishFile}. Not thread-safe.
  */
-final class DirectOutputStream extends OutputStream {
+public final class DirectOutputStream extends OutputStream {
     private final Pacer pacer;
     private final FileChannel channel;
     private final Arena arena = Arena.ofConfined();
     private final ByteBuffer buffer;
     private long fileOffset;
 
-    DirectOutputStream(Path path, Pacer pacer) throws IOException {
+    /** Writes the existing file {@code path} from {@code fileOffset}, a multiple of the block size. */
+    public DirectOutputStream(Path path, long fileOffset, Pacer pacer) throws IOException {
+        this.fileOffset = fileOffset;
         this.pacer = pacer;
-        channel = DirectFiles.openDirect(Files.createFile(path), StandardOpenOption.WRITE);
+        channel = DirectFiles.openDirect(path, StandardOpenOption.WRITE);
         buffer = arena.allocate(DirectFiles.BACKGROUND_REQUEST_BYTES, DirectFiles.BLOCK_BYTES)
                 .asByteBuffer();
     }
@@ -44,8 +45,8 @@ final class DirectOutputStream extends OutputStream {
         }
     }
 
-    /** Writes the rest of the content, removes the padding of the last block, and syncs the file. */
-    void finishFile() throws IOException {
+    /** Writes the rest of the content, removes all bytes after it, and syncs the file. */
+    public void finishFile() throws IOException {
         writeBuffer();
         channel.truncate(fileOffset).force(true);
     }

@@ -123,6 +123,7 @@ final class SegmentManager {
         }
         pool.trimFreeFiles(Math.min(sizeLimitBytes / 2, sizeLimitBytes - getBytesFrom(0)));
         spareBytes = pool.getFreeBytes()
+                + pool.getSurplusBytes()
                 + readySegments.stream()
                         .mapToLong(ready -> ready.segment().sizeBytes())
                         .sum();

@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.wal;
 
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.FileShrinker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,6 +17,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Supplies segment files whose blocks are all allocated and written, so that a synchronous write to one needs no
@@ -34,6 +36,7 @@ final class SegmentPool {
     private final SecureRandom random = new SecureRandom();
     private final Deque<FreeFile> freeFiles = new ArrayDeque<>();
     private final ByteBuffer zeros = DirectFiles.allocateAligned(FILL_CHUNK_BYTES);
+    private @Nullable FreeFile surplusFile;
     private int nextNumber = 1;
     private long nextSizeBytes;
 
@@ -85,15 +88,25 @@ final class SegmentPool {
         freeFiles.add(new FreeFile(freePath, segment.sizeBytes()));
     }
 
-    /** Deletes one free file, if together they exceed {@code limitBytes}. Deleting many at once would delay fsyncs. */
+    /** Takes one step in the deletion of a free file, if together they exceed {@code limitBytes}. */
     void trimFreeFiles(long limitBytes) throws IOException {
-        if (!freeFiles.isEmpty() && getFreeBytes() > limitBytes) {
-            Files.delete(freeFiles.removeFirst().path());
+        if (surplusFile == null && !freeFiles.isEmpty() && getFreeBytes() > limitBytes) {
+            // A crash must not restore a segment's name to a truncated file.
+            Directories.syncPath(options.directory());
+            surplusFile = freeFiles.removeFirst();
+        }
+        if (surplusFile != null) {
+            long sizeBytes = FileShrinker.shrinkFile(surplusFile.path());
+            surplusFile = sizeBytes == 0 ? null : new FreeFile(surplusFile.path(), sizeBytes);
         }
     }
 
     long getFreeBytes() {
         return freeFiles.stream().mapToLong(FreeFile::sizeBytes).sum();
+    }
+
+    long getSurplusBytes() {
+        return surplusFile == null ? 0 : surplusFile.sizeBytes();
     }
 
     private FreeFile createZeroedFile() throws IOException {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.FileShrinker;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -14,7 +15,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(60)
 class TrashTest {
-    private static final long FILE_BYTES = 3 * Trash.STEP_BYTES + 1;
+    private static final long FILE_BYTES = 3 * FileShrinker.STEP_BYTES + 1;
 
     @TempDir
     private Path directory;
@@ -31,14 +32,14 @@ class TrashTest {
                     Thread.sleep(1);
                 }
             }
-            assertThat(content.length()).isEqualTo(FILE_BYTES - Trash.STEP_BYTES);
+            assertThat(content.length()).isEqualTo(FILE_BYTES - FileShrinker.STEP_BYTES);
         }
 
         var pacer = new Pacer(Long.MAX_VALUE);
         try (var _ = new Trash(directory.resolve("trash"), pacer)) {
             waitUntilTrashIsEmpty();
         }
-        assertThat(pacer.getAcquiredBytes()).isEqualTo(FILE_BYTES - Trash.STEP_BYTES);
+        assertThat(pacer.getAcquiredBytes()).isEqualTo(FILE_BYTES - FileShrinker.STEP_BYTES);
     }
 
     @Test

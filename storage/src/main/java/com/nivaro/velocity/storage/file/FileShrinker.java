@@ -1,0 +1,33 @@
+package com.nivaro.velocity.storage.file;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/** Deletes files in steps, because freeing many blocks at once delays log writes ({@code journal/background-io.md}). */
+public final class FileShrinker {
+    public static final int STEP_BYTES = 4 << 20;
+
+    private FileShrinker() {}
+
+    /** Frees at most {@link #STEP_BYTES} of a file, and returns its new size. At 0 it is deleted. */
+    public static long shrinkFile(Path path) throws IOException {
+        long byteCount = Files.size(path) - STEP_BYTES;
+        if (byteCount > 0) {
+            try (FileChannel channel = FileChannel.open(path, StandardOpenOption.WRITE)) {
+                // Without a sync, the file system would discard the blocks of many steps in one commit.
+                channel.truncate(byteCount).force(true);
+                return byteCount;
+            } catch (IOException failure) {
+                // Truncation needs free space on a copy-on-write file system.
+                if (!DiskFullException.isDiskFull(failure)) {
+                    throw failure;
+                }
+            }
+        }
+        Files.delete(path);
+        return 0;
+    }
+}
