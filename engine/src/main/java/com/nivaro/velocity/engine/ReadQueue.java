@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.processor.KeyFingerprints;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.PreparedRead;
 import com.nivaro.velocity.protocol.ByteReader;
@@ -41,7 +42,7 @@ final class ReadQueue {
             this.prepared = prepared;
             this.freshness = freshness;
             this.weight = weight;
-            keyFingerprint = prepared.getKeyFingerprint();
+            keyFingerprint = prepared.isSecondaryKey() ? prepared.getKeyFingerprint() : KeyFingerprints.ANY_KEY;
         }
     }
 

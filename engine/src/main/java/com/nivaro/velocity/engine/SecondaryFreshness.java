@@ -73,7 +73,7 @@ final class SecondaryFreshness implements Freshness {
 
     @Override
     public boolean isConfirmed(long round, char keyFingerprint) {
-        // The source that held up the previous read is the most likely to hold up this one.
+        // The source that blocked the previous read is the most likely to block this one.
         for (int step = 0; step < confirmedRounds.length; step++) {
             if (!isConfirmedBySource(blockingSource, round, keyFingerprint)) {
                 return false;

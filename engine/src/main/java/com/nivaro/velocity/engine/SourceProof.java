@@ -5,7 +5,7 @@ import com.nivaro.velocity.processor.KeyFingerprints;
 /**
  * The deltas that a source had produced for one destination at some instant after {@code round} started.
  *
- * @param keyFingerprints of some consecutive deltas that end with {@code lastSequence}
+ * @param keyFingerprints of the newest deltas through {@code lastSequence}, oldest first
  */
 record SourceProof(long round, long sourceOffset, long lastSequence, byte[] keyFingerprints) {
     /**

@@ -11,7 +11,7 @@ import java.util.ArrayDeque;
 final class SourceProofResponder {
     private static final int MAX_WAITING_REQUESTS = 4096;
 
-    /** A destination that is further behind makes all reads wait for the earlier deltas. */
+    /** If a destination lags by more deltas than this, all its reads wait for the earlier ones. */
     private static final int MAX_KEY_FINGERPRINTS = 128;
 
     private record ProofRequest(

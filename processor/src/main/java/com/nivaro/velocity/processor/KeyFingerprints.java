@@ -17,7 +17,7 @@ public final class KeyFingerprints {
     private KeyFingerprints() {}
 
     static char fromKeyHash(long keyHash) {
-        return (char) keyHash;
+        return (char) Math.max((char) keyHash, ANY_KEY + 1);
     }
 
     static void setFingerprint(byte[] list, int index, char fingerprint) {

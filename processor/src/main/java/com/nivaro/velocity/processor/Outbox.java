@@ -70,7 +70,7 @@ final class Outbox {
     }
 
     void writeKeyFingerprints(int destination, long afterSequence, int maxCount, ByteWriter writer) {
-        // With many partitions most queues have nothing new, and reading them would miss the cache.
+        // With many partitions most queues have no delta after afterSequence, and reading them would miss the cache.
         if (afterSequence >= lastSequences[destination]) {
             writer.writeVarLong(0);
         } else {
