@@ -157,7 +157,7 @@ final class Replica implements RaftHost, AutoCloseable {
             trimmer.sendDeliveries(state, raft.getOwnerNodeId(), nowNanos);
         }
         // A replica that has missed an accepted data loss holds deltas of events that no longer exist.
-        if (raft.getFreshInstantNanos() > nowNanos - SERVING_STALENESS_NANOS) {
+        if (isProvenCurrent(nowNanos)) {
             deadline = Math.min(deadline, deltaSender.poll(state, nowNanos));
         }
         sourceProofResponder.sendProofs(state);
@@ -212,6 +212,11 @@ final class Replica implements RaftHost, AutoCloseable {
         return raft.getOwnerNodeId() != NodeAddress.NO_NODE
                 && context.clock().isKnown()
                 && reads.isCurrent(SERVING_STALENESS_NANOS, nowNanos);
+    }
+
+    /** A replica that knows no owner is not current either, but has nothing to copy or apply. */
+    boolean isCatchingUp(long nowNanos) {
+        return raft.getOwnerNodeId() != NodeAddress.NO_NODE && !isProvenCurrent(nowNanos);
     }
 
     ShardStatus.Replica getStatus(long nowNanos) {
@@ -274,6 +279,11 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     @Override
+    public boolean isNodeCatchingUp() {
+        return context.host().isNodeCatchingUp();
+    }
+
+    @Override
     public long getReturnOffsetNanos() {
         return ReturnSchedule.computeOffsetNanos(context.getLayout(), partition);
     }
@@ -325,6 +335,10 @@ final class Replica implements RaftHost, AutoCloseable {
         backupRecorder = new BackupRecorder(
                 raft, storage, checkpointer, context.getLayout().getPartitionCount());
         reads = new ReadQueue(context, new PrimaryFreshness(partition, raft, state), storage, checkpointer, nowNanos);
+    }
+
+    private boolean isProvenCurrent(long nowNanos) {
+        return raft.getFreshInstantNanos() > nowNanos - SERVING_STALENESS_NANOS;
     }
 
     private void requireNoFetch() {

@@ -273,10 +273,13 @@ public final class Shard implements AutoCloseable {
     /** Returns whether every replica, except one that is moving here, knows its owner and is proven current. */
     public boolean isServing() {
         long nowNanos = host.getMonotonicNanos();
-        return replicas.stream()
-                .filter(replica -> context.getLayout().getReplicas(replica.getPartition()).stream()
-                        .anyMatch(node -> node.id() == context.config().nodeId()))
-                .allMatch(replica -> replica.isServing(nowNanos));
+        return streamPlacedReplicas().allMatch(replica -> replica.isServing(nowNanos));
+    }
+
+    /** Returns whether a replica, except one that is moving here, is far behind its owner. */
+    public boolean isCatchingUp() {
+        long nowNanos = host.getMonotonicNanos();
+        return streamPlacedReplicas().anyMatch(replica -> replica.isCatchingUp(nowNanos));
     }
 
     /** Hands ownership over to other nodes and stops seeking it. */
@@ -326,6 +329,12 @@ public final class Shard implements AutoCloseable {
     public void close() {
         replicas.forEach(Replica::close);
         removals.forEach(removal -> removal.replica().close());
+    }
+
+    private Stream<Replica> streamPlacedReplicas() {
+        return replicas.stream()
+                .filter(replica -> context.getLayout().getReplicas(replica.getPartition()).stream()
+                        .anyMatch(node -> node.id() == context.config().nodeId()));
     }
 
     private void updateMeasurements(long nowNanos) {

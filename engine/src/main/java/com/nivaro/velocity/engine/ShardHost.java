@@ -35,6 +35,9 @@ public interface ShardHost {
         return true;
     }
 
+    /** Returns whether {@link Shard#isCatchingUp} was recently true for any shard of this node. */
+    boolean isNodeCatchingUp();
+
     /** Returns a message while the disk or the memory budget is exhausted, and null otherwise. */
     @Nullable
     String getResourceShortage();

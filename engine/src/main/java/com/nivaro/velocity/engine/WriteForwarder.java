@@ -187,7 +187,9 @@ final class WriteForwarder {
 
     private boolean tryBeginBatch(long nowNanos) {
         batchNodeId = raft.getOwnerNodeId();
-        if (!raft.isCurrentFollower(nowNanos) || !context.messenger().isWritable(batchNodeId)) {
+        if (!raft.isCurrentFollower(nowNanos)
+                || context.host().isNodeCatchingUp()
+                || !context.messenger().isWritable(batchNodeId)) {
             return false;
         }
         batch.writeLong(incarnation).writeVarLong(raft.getEpoch()).writeVarLong(requests.getNextSequence());

@@ -8,12 +8,16 @@ final class OwnershipPenalty {
     private static final int UNREACHABLE_PEER = 1;
     private static final int SHORTAGE = 2;
 
+    /** Only followers report it, since it is no reason to give up ownership. A shortage outranks it. */
+    private static final int CATCHING_UP = 1;
+
     /** The links of a returning node recover at different times, which must not make one of its peers look better. */
     private static final long REPORT_RETENTION_NANOS = 1_500_000_000;
 
     private final ReplicaContext context;
     private int currentValue;
     private int reportedValue;
+    private boolean isNodeCatchingUp;
     private long reportExpiryNanos;
     private long nextUpdateNanos;
 
@@ -39,7 +43,7 @@ final class OwnershipPenalty {
 
     /** Returns what a follower tells the owner: the highest recent value. */
     int getReportedValue() {
-        return reportedValue;
+        return reportedValue | (isNodeCatchingUp ? CATCHING_UP : 0);
     }
 
     void updateValues() {
@@ -47,6 +51,7 @@ final class OwnershipPenalty {
             return;
         }
         nextUpdateNanos = context.activeNanos + context.options.heartbeatNanos();
+        isNodeCatchingUp = context.host.isNodeCatchingUp();
         currentValue = context.host.isShortOfResources() ? SHORTAGE : 0;
         currentValue |= context.host.hasUnreachableSource() ? UNREACHABLE_PEER : 0;
         for (int voterId : context.getConfiguration().getVoterIds()) {

@@ -27,6 +27,11 @@ public interface RaftHost {
         return false;
     }
 
+    /** Returns whether any replica of this node is catching up. Ownership does not return to the node meanwhile. */
+    default boolean isNodeCatchingUp() {
+        return false;
+    }
+
     /** Returns how much longer than the configured delay this group waits before it returns to its preferred owner. */
     default long getReturnOffsetNanos() {
         return 0;

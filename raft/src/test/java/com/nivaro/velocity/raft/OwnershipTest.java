@@ -163,6 +163,23 @@ class OwnershipTest {
     }
 
     @Test
+    void returnsOwnershipOnlyAfterTheWholeNodeHasCaughtUp() {
+        TestGroup group = TestGroup.startGroup();
+        group.getNode(1).isCatchingUp = true;
+        group.runForMillis(5_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(1);
+
+        group.isolateNode(1);
+        group.runForMillis(500);
+        group.healLinks();
+        group.runForMillis(10_000);
+        assertThat(group.waitForOwner().id).isNotEqualTo(1);
+
+        group.getNode(1).isCatchingUp = false;
+        group.waitUntil(() -> group.getReplica(1).canPropose());
+    }
+
+    @Test
     void addsTheHostsOffsetToTheDelayOfAReturn() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.returnOffsetNanos = 1_000_000_000);

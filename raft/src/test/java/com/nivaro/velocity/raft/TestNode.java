@@ -17,6 +17,7 @@ final class TestNode implements RaftHost, LogStorage {
     boolean isPaused;
     boolean isDiskStalled;
     boolean isShortOfResources;
+    boolean isCatchingUp;
     IntPredicate isPeerReachable = _ -> true;
     long returnOffsetNanos;
     boolean isMarkedVerified;
@@ -98,6 +99,11 @@ final class TestNode implements RaftHost, LogStorage {
     @Override
     public boolean isShortOfResources() {
         return isShortOfResources;
+    }
+
+    @Override
+    public boolean isNodeCatchingUp() {
+        return isCatchingUp;
     }
 
     @Override

@@ -77,6 +77,8 @@ public final class ShardThread implements ShardHost {
     private long nextHousekeepingNanos = System.nanoTime();
     private long nextCheckpointRequestNanos = nextHousekeepingNanos;
     private long iterationCount;
+    private boolean isNodeCatchingUp;
+    private volatile boolean isShardCatchingUp;
     private volatile List<ReplicaReport> replicaReports = List.of();
     private volatile long servingUntilNanos = nextHousekeepingNanos;
 
@@ -231,6 +233,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean isNodeCatchingUp() {
+        return isNodeCatchingUp;
+    }
+
+    @Override
     public @Nullable String getResourceShortage() {
         return resources.getShortage();
     }
@@ -333,6 +340,8 @@ public final class ShardThread implements ShardHost {
         nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
         servingUntilNanos = runningShard.isServing() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
         replicaReports = runningShard.getReplicaReports();
+        isShardCatchingUp = runningShard.isCatchingUp();
+        isNodeCatchingUp = allShards.stream().anyMatch(thread -> thread.isShardCatchingUp);
         clients.maintainConnections(nowNanos);
         if (nowNanos >= nextCheckpointRequestNanos && log.getPinnedBytes() > resources.getPinnedLogLimitBytes()) {
             nextCheckpointRequestNanos = nowNanos + CHECKPOINT_REQUEST_INTERVAL_NANOS;

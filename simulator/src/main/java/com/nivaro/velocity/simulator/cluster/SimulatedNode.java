@@ -114,6 +114,10 @@ public final class SimulatedNode {
         submitToShards(Shard::requestCheckpoints);
     }
 
+    boolean isCatchingUp() {
+        return shards.stream().anyMatch(shard -> shard.getShard().isCatchingUp());
+    }
+
     public boolean isServing() {
         return isRunning() && shards.stream().allMatch(shard -> shard.getShard().isServing());
     }

@@ -142,6 +142,11 @@ final class SimulatedShard implements ShardHost, ClientSession {
     }
 
     @Override
+    public boolean isNodeCatchingUp() {
+        return node.isCatchingUp();
+    }
+
+    @Override
     public @Nullable String getResourceShortage() {
         return node.hasFullDisk() ? "the simulated disk is full" : null;
     }
