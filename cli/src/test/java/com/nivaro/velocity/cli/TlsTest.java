@@ -131,6 +131,18 @@ final class TlsTest {
     }
 
     @Test
+    void importsFile() throws IOException {
+        Path file = Files.writeString(directory.resolve("events.csv"), "id,card,merchant,amount\ni1,c1,imported,7\n");
+        runCommand("import transactions " + file, cluster.getDirectory()).getOutput();
+        try (VelocityClient client = buildClient(cluster.getServers(), cluster.createClientTls(), TIMEOUT)) {
+            assertThat(client.read(STREAM, "merchant", "imported", ReadOptions.DEFAULTS)
+                            .aggregates()
+                            .getLong("spend_5m"))
+                    .isEqualTo(7);
+        }
+    }
+
+    @Test
     void tellsClientWhyItCannotConnect() {
         String server = cluster.getNode(1).address();
         assertConnectionFails(server, null, "the node requires TLS");

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.client.ResponseTarget;
 import com.nivaro.velocity.client.TokenTarget;
 import com.nivaro.velocity.processor.CheckpointMetadataTarget;
+import com.nivaro.velocity.processor.SchemaChangeTarget;
 import com.nivaro.velocity.processor.WindowChunkTarget;
 import com.nivaro.velocity.server.metadata.MetadataTarget;
 import com.nivaro.velocity.server.network.HelloTarget;
@@ -33,6 +34,7 @@ public final class FuzzTargets {
             "Metadata",
             "PeerFrame",
             "Response",
+            "SchemaChange",
             "Token",
             "WalRecovery",
             "WindowChunk");
@@ -75,6 +77,7 @@ public final class FuzzTargets {
             case "Metadata" -> new MetadataTarget();
             case "PeerFrame" -> new PeerFrameTarget();
             case "Response" -> new ResponseTarget();
+            case "SchemaChange" -> new SchemaChangeTarget();
             case "Token" -> new TokenTarget();
             case "WalRecovery" -> new WalRecoveryTarget(directory);
             case "WindowChunk" -> new WindowChunkTarget();
