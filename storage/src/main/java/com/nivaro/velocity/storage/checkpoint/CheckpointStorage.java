@@ -43,7 +43,7 @@ public final class CheckpointStorage implements AutoCloseable {
         rocksResources = new RocksResources(options, DirectFiles.supportsDirectIo(this.directory));
         writePacer = new Pacer(options.writeBytesPerSecond());
         transferPacer = new Pacer(options.transferBytesPerSecond());
-        trash = new Trash(this.directory.resolve("trash"), new Pacer(options.getDeletionBytesPerSecond()));
+        trash = new Trash(this.directory.resolve("trash"), new Pacer(options.writeBytesPerSecond()));
     }
 
     /**

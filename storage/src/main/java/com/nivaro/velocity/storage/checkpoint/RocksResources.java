@@ -51,7 +51,7 @@ final class RocksResources implements AutoCloseable {
         try {
             // Deleting a large file at once delays the WAL's fsync, so obsolete files shrink in paced steps.
             fileManager = new SstFileManager(
-                    Env.getDefault(), null, settings.getDeletionBytesPerSecond(), NEVER, FileShrinker.STEP_BYTES);
+                    Env.getDefault(), null, settings.writeBytesPerSecond(), NEVER, FileShrinker.STEP_BYTES);
         } catch (RocksDBException cause) {
             throw new IOException("cannot create RocksDB's file manager", cause);
         }
@@ -97,9 +97,10 @@ final class RocksResources implements AutoCloseable {
                 .setStatsPersistPeriodSec(0);
     }
 
-    /** Limits the bytes that compactions read and write together. */
+    /** Limits the bytes that compactions read and write together. Their inputs are deleted at the same rate. */
     void setCompactionRate(long bytesPerSecond) {
         rateLimiter.setBytesPerSecond(bytesPerSecond);
+        fileManager.setDeleteRateBytesPerSecond(bytesPerSecond);
     }
 
     /** Returns the options, which the caller must neither modify nor close. */
