@@ -69,7 +69,7 @@ retention need the garbage collection that RocksDB provides.
 | Inlining limits, compact object headers, AVX2 only, the parallel collector | None beyond noise in `ApplyBenchmark` (1,050 to 1,310 ns); not kept |
 | Twice the write rate limits and half the longest pause, at 250,000/s | p50 6.5 instead of 7.6 ms, for 31 instead of 26 µs and a delay line at 78%; not kept |
 | `PerMethodTrapLimit=0`, at 800,000/s | Seemed free: shards used 2.74 and 2.64 CPUs with it, 2.77 and 2.67 without. That was wrong: see [failover](failover.md#the-trap-options-removed) |
-| Two queues per zone in the lab's delay line | With 2,025 connections at 250,000/s, p99.9 fell from 565 and 926 ms to 19, 21 and 47 ms; the generator is still late |
+| Two queues per zone in the lab's delay line | With 2,025 connections at 250,000/s, p99.9 fell from 565 and 926 ms to 19, 21 and 47 ms; the generator was still late. [Removed later](load-generator.md#dividing-the-cpus) |
 | The client's and the generator's counters on separate cache lines | Not measured by itself; they were about 16% of a client thread's profile |
 
 ## Long runs after the change
@@ -111,6 +111,36 @@ All had the JIT's [trap options](failover.md#the-trap-options-removed). One run 
 ## What remains in long runs
 
 A block trace during compaction showed about 10,000 requests per second on the shared disk, most of them the three logs' writes and flushes. A discard stopped it for
-2 ms per 8 MiB. Expired window segments are deleted whole, which took 4 ms; sending them through the paced trash was not built. The
+2 ms per 8 MiB. Expired window segments were deleted whole, which took 4 ms. The
 [runs](../docs/performance.md#long-runs) that missed with 72 connections each had one or two stalls of 110 to 190 ms, between 229 and 284 s into the measurement, while
 bounded-stale reads stayed under 50 ms. That is when the second wave of compactions runs, but we did not catch one in a trace.
+
+## Deletions
+
+A traced run of `c86e4a8` with a zone down, 360 s on a full window, had no such stall and held the limit (15.0 ms). Nine seconds had a p99.9 above 22 ms. Three coincided with the deletion of a
+free log segment of 64 MiB, which took 14 to 22 ms and stopped log writes for as long. Deleting a window segment took up to 10 ms. Both now shrink 4 MiB at a time, as do RocksDB's
+files. The gain was not measured by itself.
+
+A 10-minute run with TLS then missed through one episode of up to 93 ms. A passive monitor of the next run caught a similar one: two nodes deleted their compactions' inputs together, at 512 MiB/s
+each, and the disk spent half of its time on discards. Inputs are now deleted at the pace of compaction, about 90 MiB/s. The most discarded in 100 ms fell from 179 MiB with two nodes to 72 MiB with three,
+and the slowest authorization of the run with TLS from 93 to 40 ms. Its p99 rose from 8.8 to 9.8 ms. The worst second of a run with 2,025 connections instead had 146 MiB of writes in 100 ms, from an unknown process.
+
+The first trace had 227 gaps of 19 to 44 ms in the timer samples of the CPU that handles the disk's interrupts, but only 12 log writes over 12 ms. We guessed that the host delays only timers,
+which spinning shards would avoid. It does not: a spinning thread on that CPU stopped together with a sleeping one. Why the log writes continue is unexplained.
+
+## Rebuilds
+
+The first rebuild that was measured to its end missed the limit for 20 s in a row. Three causes were found, and removed together:
+
+- Ownership returned to each replica as soon as it was current, while its shard was still applying other partitions' backlogs. A node now reports a penalty until all its replicas are current.
+- The receiver wrote through the page cache, and allocating those pages was 48% of its threads' time. Transfers and window segments are now written and read directly.
+- A sender took 156 ms to reach a safepoint, at the moment when its heap was nearest to the 2 GiB that were committed. We suspect the commit of new pages. The heap now starts at 3 GiB
+  with the same soft limit, which costs 1 GiB of memory.
+
+| At 250,000/s, one run each | State before the kill | Seconds of the rebuild above 20 ms | Highest p99.9 of a second, ms |
+|---|---|---:|---:|
+| Before | 136 s of traffic | 28 of 61 | 224 |
+| Before; the host took 45 CPU seconds | 90 s | 36 of 51 | 257 |
+| After | 90 s | 7 of 56 | 45 |
+
+The node's own zone had twice as many late requests as the others in the last run, so such a node now forwards no writes either.

@@ -30,3 +30,5 @@ Repeated with `9fcd192`, at 250,000/s for 8 s, with seed 7107, alternately:
 Three more alternating pairs, with `d721806` and new seeds, gave 990, 2,001 and 2,002 ms against 9.0, 9.2 and 9.0 ms.
 
 The long runs are in [docs/performance.md](../docs/performance.md#long-runs); the baseline has none.
+
+With `c86e4a8`, on a busy host, p99.9 was over 2,000, 624 and 863 ms against 17.3, 13.7 and 13.5 ms.

@@ -199,3 +199,17 @@ Another checker repeated it on the final node and client (`c86e4a8`), with cuts 
 
 The fault suite at first did not run on those machines. The lab inherited `arp_ignore=1`, and on loopback two runs ended without a verdict because a new node's port was taken.
 With that setting changed, seeds 1 and 2 passed all 23 fault kinds at 20,000/s. The lab now sets it, and local ports lie below 16,384; neither fix was run there.
+
+## Fifth check
+
+Six nodes of 8 cores at 250,000/s (`8ed3c98`), with the earlier kinds of fault and interrupted checkpoint transfers: **no violation** in 4.1 million recorded requests. Of those, 1.4 million were default
+reads of rare merchants from another zone directly after a write, for the [proofs per key](secondary-keys.md#proofs-per-key); 53% of simultaneous bounded-stale reads lacked that write. The checker detected 17
+deliberate corruptions. On those machines the simulator passed 90,000 seeds and the fault suite three, of which two reached all 23 fault kinds.
+
+| Finding | State |
+|---|---|
+| A default answer's `sources` can precede an acknowledged write of another key | Intended; P6 now says "for its key" |
+| After one one-way cut, status stayed unhealthy for 13 s, although no request failed | Open |
+| In one fault-suite run, ownership twice took about 50 s to even out | Open; within the suite's limit |
+
+Another checker repeated it on `6156ffe`, with power loss while compacted files were being deleted: **no violation** in 2.3 million recorded requests.

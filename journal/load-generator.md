@@ -63,3 +63,25 @@ violation. The same cluster checked against a 5-minute window gave 3,647 violati
 
 With 2,025 connections the generator's p99.9 send delay was 2.75 ms over ten minutes, and we suspected its collector. With a 16 GB heap and no proactive collections it was
 9.6 ms, with stalls of 177 ms. That run also had one client CPU fewer and a busier host. The defaults stay.
+
+## Dividing the CPUs
+
+At 750,000/s bounded-stale reads had a p99 of 8 to 13 ms, although few shard iterations took over 6 ms. Six client threads and the collector had four CPUs, which were 70 to 80% busy at 1,000,000/s, while
+the delay line used 1.3 of its three. That, and not only the host, is why this rate had stopped holding once [idle polling](zone-lab.md#idle-polling) left the last CPU free.
+Runs of 12 to 22 s:
+
+| CPUs of delay line, senders, clients | p99.9 ms at 750,000/s | Bounded-stale p99.9 ms | Send delay p99.9 ms |
+|---|---|---|---|
+| 3, 3, 4 | 33.5, 34.9 (traced), 25.0 | 20, 25, 18 | 2.3, 6.9, 1.2 |
+| 3, 3, 4 with the parallel collector | 21.4 | 10 | 2.5 |
+| 3 shared with the senders, 7 | 541 | 532 | 531 |
+| 3, 3, 5, with a sender on the last CPU | 35.1 | 21 | 19.7 |
+| **2, 3, 5 (chosen)** | 18.4, 26.7 | 7, 10 | 0.4, 1.5 |
+
+On two CPUs a delay line thread waits 15 to 23% of the time while a zone's clients cross zones, so failures now see a longer round trip than configured.
+
+Since [local answers](local-answers.md), 2,025 connections need only 1 to 1.7 cores in the delay line. Giving its second set of three CPUs to the 225 clients changed p99.9 from 19.8 ms (under a profiler) to
+15.2 ms, so the second queue per zone was removed. Shorter pauses of the shards made that case worse: 29.7 ms at 0.4 ms, and 1,003 ms if responses were also deferred by only 1.5 ms.
+G1 on the nodes collapsed at 750,000/s.
+
+At 1,000,000/s, with 2, 3 and 5 CPUs, p99.9 was 32 ms with five shards and 128 ms with four. It was 28 ms with five shards when the senders shared the clients' CPUs, but they were then 11 ms late.

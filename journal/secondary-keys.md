@@ -113,3 +113,24 @@ any of them delays all such reads. Without any pacing its floor is about 6 ms, w
 An independent review found two defects that 4,000 simulator seeds had not. A replica that had missed an accepted data loss could deliver the deltas of lost
 events; a replica now sends only if it was proven current within 1 s. And without the relay, an owner that reached no replica of a source stopped
 that source's deltas; it now hands over. After a retransmission, one batch is outstanding at a time.
+
+## Proofs per key
+
+We had rejected a proof for the read's key, because hot merchants decide p99.9. But under a tenth of the reads have a delta in flight, so the slow path's p99 would
+decide it instead of its p99.9.
+
+| Option | Verdict |
+|---|---|
+| The request names the keys of waiting reads | Not built: rounds are shared, and reads arrive after they are requested |
+| Each source keeps the last offset per bucket of key hashes | Not built: 1,200 deltas in flight need 64,000 buckets, and a cache miss per event |
+| The proof lists 16-bit fingerprints of the undelivered deltas | Chosen. Routing has already computed the hash, and no stored format changes |
+
+Consecutive runs of 15 s at 250,000/s, in which the host favoured the second:
+
+| Proof | Default merchant read: p50, p99, p99.9 ms | Authorization p99.9, maximum ms |
+|---|---|---|
+| Per key | 5.3, 9.9, 16.2 | 11.1, 27.8 |
+| For all keys | 9.0, 12.0, 15.3 | 10.2, 15.9 |
+
+The [long runs](../docs/performance.md#long-runs) have the tail. Writing the fingerprints one by one took 1.6% of a shard at 1,000,000/s; they are now copied by chunk, which was not
+measured again. Restored deltas and coverage announcements match every key. An independent review found no violation.
