@@ -1,0 +1,218 @@
+package com.nivaro.velocity.server.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.backup.NodeRestore;
+import com.nivaro.velocity.server.backup.StoredBackups;
+import com.nivaro.velocity.server.config.NodeConfig;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
+
+/** Opens the data that release 0.1.0 wrote, and expects the answers that it gave. See {@code compatibility/}. */
+final class ReleasedDataTest {
+    private static final Path RELEASE_DIRECTORY = Path.of("../compatibility/0.1.0");
+
+    /** Members that depend on the time of the request. */
+    private static final Set<String> VARYING_MEMBERS = Set.of("as_of", "position", "token", "detail");
+
+    @TempDir
+    Path directory;
+
+    @AutoClose
+    private final HttpClient http =
+            HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+
+    @AutoClose
+    private InProcessCluster cluster;
+
+    private JsonNode recording;
+
+    @BeforeEach
+    void readRecording() throws IOException {
+        extractArchive("recording.zip", directory);
+        recording = JsonMapper.shared().readTree(directory.resolve("recording.json"));
+    }
+
+    @Test
+    void servesDataDirectoriesBeforeAndAfterItRewritesThem() throws Exception {
+        createCluster(UUID.fromString(recording.get("cluster_id").asString()));
+        extractArchive("cluster.zip", directory);
+        cluster.startAllNodes();
+        assertRecordedAnswers();
+        assertOutcomes("transactions/outcomes?after=" + recording.get("cursor").asString(), "outcomes_after_cursor");
+        String token = recording.get("token").asString();
+        assertThat(get("transactions/keys/merchant/m0?min_position=" + token).has("aggregates"))
+                .isTrue();
+
+        try (VelocityClient client = cluster.connectClient()) {
+            client.checkpoint();
+        }
+        cluster.stopAllNodes();
+        cluster.deleteData(3, "");
+        cluster.startAllNodes();
+        assertRecordedAnswers();
+        assertNewWritesCountOnce();
+    }
+
+    @Test
+    @Tag("extended")
+    void restoresABackup() throws Exception {
+        Path backupDirectory = directory.resolve("backup");
+        extractArchive("backup.zip", backupDirectory);
+        StoredBackups backups = new StoredBackups(backupDirectory);
+        assertThat(backups.verifyBackups(null).problems()).isEmpty();
+        NodeRestore restore = backups.openBackup(null);
+        createCluster(restore.createClusterId());
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            restore.restoreNode(NodeConfig.load(cluster.getConfigFile(nodeId)), _ -> {});
+        }
+        assertRestoredCluster();
+    }
+
+    @Test
+    @Tag("extended")
+    void servesARestoredClusterWhoseLossWasNotAcceptedYet() throws Exception {
+        createCluster(UUID.fromString(recording.get("restored_cluster_id").asString()));
+        extractArchive("restored.zip", directory);
+        assertRestoredCluster();
+    }
+
+    /** The cluster's clock continues from the end of the recording, so no window has moved past an event. */
+    private void createCluster(UUID clusterId) throws IOException {
+        long offsetMillis = recording.get("end_time").asLong() - System.currentTimeMillis();
+        cluster = new InProcessCluster(directory, "clock_offset: " + offsetMillis + "ms\n", clusterId);
+        Files.writeString(directory.resolve("secret"), recording.get("secret").asString());
+    }
+
+    private void assertRestoredCluster() throws Exception {
+        cluster.startAllNodes();
+        assertThat(sendNewRefund().path("code").asString()).isEqualTo("restore_not_accepted");
+        try (VelocityClient client = cluster.connectClient()) {
+            assertThat(client.acceptRestore()).isPresent();
+        }
+        assertRecordedAnswers();
+        assertNewWritesCountOnce();
+    }
+
+    /** Every node answers the reads from its own replicas. The recorded writes are retries. */
+    private void assertRecordedAnswers() throws Exception {
+        for (JsonNode exchange : recording.get("exchanges")) {
+            for (int nodeId : exchange.has("body") ? List.of(1) : InProcessCluster.NODE_IDS) {
+                assertRecordedMembers(exchange.get("answer"), sendRequest(nodeId, exchange), exchange);
+            }
+        }
+        assertOutcomes("transactions/outcomes", "outcomes");
+        JsonNode sourceCount = get("concurrent/keys/source/s").at("/aggregates/count");
+        assertThat(sourceCount.asLong()).isPositive();
+        assertThat(get("concurrent/keys/destination/d").at("/aggregates/count")).isEqualTo(sourceCount);
+    }
+
+    private void assertOutcomes(String path, String recordedName) throws Exception {
+        List<JsonNode> expected = sortOutcomes(recording.get(recordedName));
+        List<JsonNode> actual = sortOutcomes(get(path).path("outcomes"));
+        assertThat(actual).isNotEmpty().hasSameSizeAs(expected);
+        for (int index = 0; index < expected.size(); index++) {
+            assertRecordedMembers(expected.get(index), actual.get(index), expected.get(index));
+        }
+    }
+
+    private void assertNewWritesCountOnce() throws Exception {
+        String merchantPath = "transactions/keys/merchant/m0";
+        JsonNode before = get(merchantPath).get("aggregates");
+        for (int attempt = 0; attempt < 2; attempt++) {
+            JsonNode appended = sendRequest(2, parseJson("""
+                    {"path": "transactions/events",
+                     "body": {"id": "new", "fields": {"card": "5500000000000000", "merchant": "m0", "amount": 11}}}"""));
+            assertThat(appended.path("status").asString()).isEqualTo(attempt == 0 ? "applied" : "duplicate");
+            assertThat(sendNewRefund().at("/fields/refunded").asLong()).isEqualTo(206);
+        }
+        JsonNode after = get(merchantPath).get("aggregates");
+        assertThat(after.get("net_spend").asLong() - before.get("net_spend").asLong())
+                .isEqualTo(11);
+        assertThat(after.get("refunded_1h").asLong() - before.get("refunded_1h").asLong())
+                .isEqualTo(5);
+    }
+
+    private JsonNode sendNewRefund() throws Exception {
+        return sendRequest(3, parseJson("""
+                {"path": "transactions/decisions/refund", "idempotency_key": "new",
+                 "body": {"key": "5500000000000000", "event_id": "first-plain", "parameters": {"amount": 5}}}"""));
+    }
+
+    /** A later release may add members to an answer. */
+    private static void assertRecordedMembers(JsonNode expected, JsonNode actual, JsonNode context) {
+        expected.forEachEntry((name, value) -> {
+            if (!VARYING_MEMBERS.contains(name)) {
+                assertThat(actual.get(name))
+                        .as("member %s of %s; recorded: %s", name, actual, context)
+                        .isEqualTo(value);
+            }
+        });
+    }
+
+    private static List<JsonNode> sortOutcomes(JsonNode outcomes) {
+        return outcomes.valueStream()
+                .sorted(Comparator.comparing(
+                        outcome -> outcome.get("decision_id").asString()))
+                .toList();
+    }
+
+    private JsonNode get(String path) throws Exception {
+        return sendRequest(1, JsonMapper.shared().createObjectNode().put("path", path));
+    }
+
+    private JsonNode sendRequest(int nodeId, JsonNode exchange) throws Exception {
+        String path = exchange.get("path").asString();
+        HttpRequest.Builder request =
+                HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + cluster.getHttpPort(nodeId) + "/v1/streams/"
+                        + path + (path.contains("?") ? "&" : "?") + "timeout_ms=60000"));
+        if (exchange.has("body")) {
+            request.POST(
+                    HttpRequest.BodyPublishers.ofString(exchange.get("body").toString()));
+        }
+        if (exchange.has("idempotency_key")) {
+            request.header("Idempotency-Key", exchange.get("idempotency_key").asString());
+        }
+        return parseJson(
+                http.send(request.build(), HttpResponse.BodyHandlers.ofString()).body());
+    }
+
+    private static JsonNode parseJson(String text) {
+        return JsonMapper.shared().readTree(text);
+    }
+
+    private static void extractArchive(String name, Path targetDirectory) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(RELEASE_DIRECTORY.resolve(name));
+                Stream<Path> paths = Files.walk(archive.getPath("/"))) {
+            for (Path path : paths.toList()) {
+                Path target = targetDirectory.resolve(path.toString().substring(1));
+                if (Files.isDirectory(path)) {
+                    Files.createDirectories(target);
+                } else {
+                    Files.copy(path, target);
+                }
+            }
+        }
+    }
+}
