@@ -74,7 +74,10 @@ final class ReadQueue {
         admission = new QueueAdmission(context.config().options().maxPendingRequests());
         state = primaryFreshness.state();
         secondaryFreshness = new SecondaryFreshness(
-                context.sourceProofRounds(), state, context.getLayout().getPartitionCount());
+                context.sourceProofRounds(),
+                state,
+                primaryFreshness.ownPartition(),
+                context.getLayout().getPartitionCount());
         lastScanNanos = nowNanos;
     }
 

@@ -19,6 +19,7 @@ final class SecondaryFreshness implements Freshness {
 
     private final SourceProofRounds rounds;
     private final PartitionState state;
+    private final int ownPartition;
     private final List<ArrayDeque<SourceProof>> waitingProofs = new ArrayList<>();
 
     /** By source: the delta that its first waiting proof needs. Most sources have none, and their queues stay unread. */
@@ -30,7 +31,8 @@ final class SecondaryFreshness implements Freshness {
     private long confirmedAtOffset = -1;
     private int blockingSource;
 
-    SecondaryFreshness(SourceProofRounds rounds, PartitionState state, int partitionCount) {
+    SecondaryFreshness(SourceProofRounds rounds, PartitionState state, int ownPartition, int partitionCount) {
+        this.ownPartition = ownPartition;
         this.rounds = rounds;
         this.state = state;
         for (int source = 0; source < partitionCount; source++) {
@@ -90,6 +92,10 @@ final class SecondaryFreshness implements Freshness {
 
     @Override
     public boolean reflectsPosition(int partition, long offset) {
+        // An answer for a secondary key names a position in this log, which the outbox numbers do not order.
+        if (partition == ownPartition && state.getOffset() < offset) {
+            return false;
+        }
         confirmSource(partition);
         return Math.max(confirmedOffsets[partition], state.getDeliveredOffset(partition)) >= offset;
     }

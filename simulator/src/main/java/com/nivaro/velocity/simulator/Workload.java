@@ -9,10 +9,14 @@ import com.nivaro.velocity.simulator.history.Operation.Read;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
+import com.nivaro.velocity.simulator.history.Response;
+import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Answer;
 import com.nivaro.velocity.simulator.history.Response.Appended;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** Random traffic on few keys, so that operations contend: charges, retries, conflicts, racing refunds and reads. */
 final class Workload {
@@ -26,6 +30,7 @@ final class Workload {
     private final List<Append> charges = new ArrayList<>();
     private final List<Refund> refunds = new ArrayList<>();
     private int nextIdentity;
+    private @Nullable Position lastPosition;
 
     Workload(SimulatedClients clients, SplittableRandom random) {
         this.clients = clients;
@@ -61,7 +66,7 @@ final class Workload {
             Append charge = pickRecent(charges);
             for (int count = 1 + random.nextInt(2); count > 0; count--) {
                 refunds.add(createRefund(charge, 1 + random.nextLong(charge.amount())));
-                clients.executeRefund(refunds.getLast(), _ -> {});
+                clients.executeRefund(refunds.getLast(), response -> reuseToken(charge, response));
             }
         } else if (choice < 58 && !refunds.isEmpty()) {
             Refund refund = pickRecent(refunds);
@@ -88,10 +93,25 @@ final class Workload {
 
     private void appendCharge(Append charge) {
         clients.executeWrite(charge, response -> {
-            if (response instanceof Appended answer && random.nextBoolean()) {
-                readBack(charge, random.nextBoolean() ? List.of(answer.position()) : List.of());
+            if (response instanceof Appended && random.nextInt(4) == 0) {
+                readBack(charge, List.of());
+            } else {
+                reuseToken(charge, response);
             }
         });
+    }
+
+    /** Sometimes reads a key of {@code charge} with the token of any kind of answer, alone or merged with the last. */
+    private void reuseToken(Append charge, Response response) {
+        if (response instanceof Answer answer && random.nextInt(3) == 0) {
+            Position position = answer.position();
+            readBack(
+                    charge,
+                    lastPosition != null && lastPosition.partition() != position.partition() && random.nextInt(4) == 0
+                            ? List.of(lastPosition, position)
+                            : List.of(position));
+            lastPosition = position;
+        }
     }
 
     private void readBack(Append charge, List<Position> minPositions) {
@@ -102,7 +122,20 @@ final class Workload {
             case 2, 3 -> new ReadAggregates(true, charge.merchant(), bounds);
             default -> new ReadEvent(charge.id(), charge.card(), bounds);
         };
-        clients.sendAttempt(read, clients.pickNodeId(read), READ_TIMEOUT_MILLIS, _ -> {});
+        clients.sendAttempt(read, clients.pickNodeId(read), READ_TIMEOUT_MILLIS, response -> {
+            if (response instanceof Aggregates answer && random.nextBoolean()) {
+                repeatOnEveryReplica((ReadAggregates) read, answer.position());
+            } else {
+                reuseToken(charge, response);
+            }
+        });
+    }
+
+    /** Only the token keeps a lagging replica from answering these reads. */
+    private void repeatOnEveryReplica(ReadAggregates read, Position position) {
+        Read repeated = new ReadAggregates(read.isMerchant(), read.key(), new Bounds(4_000, List.of(position)));
+        clients.listHolders(read)
+                .forEach(node -> clients.sendAttempt(repeated, node.getId(), READ_TIMEOUT_MILLIS, _ -> {}));
     }
 
     /** Picks one of the last few elements in most cases, and any element otherwise. */

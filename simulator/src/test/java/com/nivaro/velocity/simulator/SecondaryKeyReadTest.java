@@ -67,6 +67,25 @@ class SecondaryKeyReadTest {
         }
     }
 
+    @Test
+    void waitsForTheTokenOfAnotherReadOfTheMerchant() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.runForMillis(1_000);
+            String merchant = scenario.findKey(1);
+            scenario.network.cutLink(2, 3);
+            scenario.network.cutLink(3, 2);
+            scenario.append(scenario.createCharge(5));
+            scenario.runForMillis(20);
+            Aggregates first = scenario.read(new ReadAggregates(true, merchant, new Bounds(500, List.of())), 1);
+            ReadAggregates repeated = new ReadAggregates(true, merchant, new Bounds(500, List.of(first.position())));
+
+            assertThat(scenario.sendOnce(repeated, 3)).isInstanceOf(Refusal.class);
+
+            scenario.network.healAllNodes();
+            assertThat(scenario.read(repeated, 3).values()).endsWith(1L, 5L);
+        }
+    }
+
     private static void setDestinationDisksFull(Scenario scenario, boolean isFull) {
         scenario.cluster.getNodes().subList(0, 3).forEach(node -> node.setFullDisk(isFull));
     }

@@ -4,6 +4,7 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static com.nivaro.velocity.simulator.history.Invariant.NO_UNEXPECTED_ERROR;
 import static com.nivaro.velocity.simulator.history.Invariant.P3_EXACT_MERCHANT_VALUES;
 import static com.nivaro.velocity.simulator.history.Invariant.P4_ACCURATE_TIME;
+import static com.nivaro.velocity.simulator.history.Invariant.P4_AT_OR_AFTER_MIN_POSITION;
 import static com.nivaro.velocity.simulator.history.Invariant.P4_EXACT_VALUES_AT_POSITION;
 import static com.nivaro.velocity.simulator.history.Invariant.P4_ONE_HISTORY_PER_PARTITION;
 import static com.nivaro.velocity.simulator.history.Invariant.P5_TOKEN_IS_REFLECTED;
@@ -116,14 +117,14 @@ public final class HistoryChecker {
         long freshNanos = header.isStale()
                 ? exchange.answeredNanos() - header.stalenessMillis() * MILLISECOND
                 : exchange.sentNanos();
+        P4_AT_OR_AFTER_MIN_POSITION.check(
+                position.offset() >= getMinOffset(read, position.partition()), "min_position is not reached", exchange);
         if (read instanceof ReadAggregates request && request.isMerchant()) {
             checkMerchantRead(request, (Aggregates) answer, freshness, freshNanos, exchange);
             return;
         }
         long seenOffset = getSeenOffset(position.partition(), freshNanos);
         freshness.check(position.offset() >= seenOffset, "a read misses a seen offset", exchange, seenOffset);
-        P5_TOKEN_IS_REFLECTED.check(
-                position.offset() >= getMinOffset(read, position.partition()), "min_position is not reached", exchange);
         switch (answer) {
             case Aggregates aggregates -> checkCardValues(exchange, position, header.asOf(), aggregates.aggregates());
             case EventLookup lookup -> {
@@ -158,6 +159,9 @@ public final class HistoryChecker {
                         model.getRefunded(charge, answer.sourceOffsets().getOrDefault(source, 0L));
                 long seenRefunds = model.getRefunded(charge, Math.max(offset, getSeenOffset(source, freshNanos)));
                 freshness.check(reflectedRefunds >= seenRefunds, "a read misses a refund", exchange, charge);
+                long tokenRefunds = model.getRefunded(charge, Math.max(offset, getMinOffset(read, source)));
+                P5_TOKEN_IS_REFLECTED.check(
+                        reflectedRefunds >= tokenRefunds, "a token's refund is missing", exchange, charge);
             } else {
                 freshness.check(offset > getSeenOffset(source, freshNanos), "a read misses a charge", exchange, charge);
                 P5_TOKEN_IS_REFLECTED.check(

@@ -24,7 +24,9 @@ public enum Invariant {
     P4_ONE_HISTORY_PER_PARTITION,
     /** The reported time is close to the true time, whatever one node's clock says. */
     P4_ACCURATE_TIME,
-    /** An answer reflects the minimum positions of its request. */
+    /** A read of any kind is served at or after the minimum position in its own partition. */
+    P4_AT_OR_AFTER_MIN_POSITION,
+    /** A merchant's answer reflects the charges and refunds behind the minimum positions of its request. */
     P5_TOKEN_IS_REFLECTED,
     /** A write, or a read not labelled stale, reflects everything that was answered before it was sent. */
     P6_REAL_TIME_ORDER,

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The count and spend of one verified key, from the answer to an append or a read.
  *
  * @param key the card or the merchant
- * @param minimumPosition the position of an event of this key that the answer must reflect: the one whose token the
- *     read carried, or the appended event itself
+ * @param minimumPosition the position that the answer must reflect: that of the read's token, which comes from any
+ *     kind of answer, or that of the appended event
  */
 public record AggregateAnswer(
         int key,

@@ -70,6 +70,9 @@ final class AggregateChecker {
             while (addedCount < eventRows.length && events.getOffset(eventRows[addedCount]) <= offset) {
                 addToSums(eventRows[addedCount++], 1, counts, spends);
             }
+            if (addedCount < eventRows.length) {
+                orderChecker.checkTokenIsReflected(answers, row, events, eventRows[addedCount]);
+            }
             long lowerEdgeMillis = answers.getAsOfMillis(row) - windowMillis;
             expectedCounts.addAndGet(row, counts.getSumAfter(lowerEdgeMillis));
             expectedSpends.addAndGet(row, spends.getSumAfter(lowerEdgeMillis));

@@ -69,6 +69,18 @@ final class OrderChecker {
         }
     }
 
+    /** Checks that the token of an answer does not cover {@code omittedRow}, the first write of its key that it omits. */
+    void checkTokenIsReflected(AnswerTable answers, int row, WriteTable writes, int omittedRow) {
+        Position minimum = answers.getAnswer(row).minimumPosition();
+        if (minimum != null
+                && minimum.partition() == writes.getPartition(omittedRow)
+                && minimum.offset() >= writes.getOffset(omittedRow)) {
+            violations.add(
+                    ViolationKind.MINIMUM_POSITION,
+                    () -> answers.describeAnswer(row) + " omits " + writes.describeWrite(omittedRow));
+        }
+    }
+
     /** Checks an answer against what its own request asked for. */
     void checkBounds(AnswerTable answers, int row) {
         AggregateAnswer answer = answers.getAnswer(row);
@@ -77,7 +89,9 @@ final class OrderChecker {
             violations.add(ViolationKind.STALE_ANSWER, () -> answers.describeAnswer(row) + " exceeds its bound");
         }
         Position minimum = answer.minimumPosition();
-        if (minimum != null && answers.getReflectedOffset(row, minimum.partition()) < minimum.offset()) {
+        if (minimum != null
+                && minimum.partition() == answer.position().partition()
+                && answer.position().offset() < minimum.offset()) {
             violations.add(ViolationKind.MINIMUM_POSITION, () -> answers.describeAnswer(row));
         }
         long sentMillis = options.originMillis() + TimeUnit.NANOSECONDS.toMillis(answer.sentNanos());

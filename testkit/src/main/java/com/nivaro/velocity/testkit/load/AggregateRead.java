@@ -1,6 +1,6 @@
 package com.nivaro.velocity.testkit.load;
 
-import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Answer;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.VelocityClient;
@@ -13,15 +13,10 @@ final class AggregateRead extends Request<ReadResult> {
     private final boolean isMerchant;
     private final int key;
     private final long maxStalenessMillis;
-    private final @Nullable AppendResult tokenSource;
+    private final @Nullable Answer tokenSource;
 
-    /** If there is a {@code tokenSource}, it acknowledged an event of {@code key}. */
     AggregateRead(
-            RunContext context,
-            boolean isMerchant,
-            int key,
-            long maxStalenessMillis,
-            @Nullable AppendResult tokenSource) {
+            RunContext context, boolean isMerchant, int key, long maxStalenessMillis, @Nullable Answer tokenSource) {
         super(context);
         this.isMerchant = isMerchant;
         this.key = key;
@@ -51,13 +46,14 @@ final class AggregateRead extends Request<ReadResult> {
                 sentNanos,
                 receivedNanos,
                 maxStalenessMillis,
-                tokenSource == null ? null : Authorization.getEventPosition(tokenSource),
+                tokenSource == null ? null : tokenSource.position(),
                 result.position(),
                 result.asOf(),
                 result.stale(),
                 result.stalenessMillis(),
                 result.aggregates().getLong(PaymentsSchema.COUNT),
                 result.aggregates().getLong(PaymentsSchema.SPEND));
+        context.latestAnswers().setAnswer(isMerchant, key, result);
         if (isMerchant) {
             context.history().addMerchantAnswer(answer, result.sources());
         } else {

@@ -40,7 +40,12 @@ public final class LoadRun implements AutoCloseable {
                 clock.originMillis(),
                 workload.maxClockSkew().toMillis());
         context = new RunContext(
-                workload, clock, new TransactionSource(workload), keys, new History(historyOptions, keys));
+                workload,
+                clock,
+                new TransactionSource(workload),
+                keys,
+                new History(historyOptions, keys),
+                new LatestAnswers());
         GapTracker gaps = new GapTracker(
                 clients.getPartitionCount(), workload.getMeasurementStartNanos(), workload.getEndNanos());
         dispatcher = new Dispatcher(clock, clients, metricsByZone, gaps);

@@ -43,6 +43,13 @@ final class Refund extends Request<DecisionResult> {
     @Override
     void recordAnswer(DecisionResult result, long sentNanos, long receivedNanos) {
         refunds.recordOutcome(row, PaymentsSchema.toRefundOutcome(result), result.replayed(), receivedNanos);
+        Transaction charge = context.transactions().createTransaction(refunds.getEventIndex(row));
+        if (context.keys().isVerifiedCard(charge.card())) {
+            context.latestAnswers().setAnswer(false, charge.card(), result);
+        }
+        if (context.keys().isVerifiedMerchant(charge.merchant())) {
+            context.latestAnswers().setAnswer(true, charge.merchant(), result);
+        }
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.load.AcknowledgedCharges.Charge;
+import com.nivaro.velocity.testkit.load.LatestAnswers.KeyedAnswer;
 import java.util.List;
 import java.util.SplittableRandom;
 
@@ -8,6 +9,9 @@ import java.util.SplittableRandom;
 final class Sender implements Runnable {
     private static final double RECENT_CHARGE_SECONDS = 5;
     private static final int MAX_CHARGE_PICK_COUNT = 16;
+
+    /** The share of token reads whose token comes from a read or a refund instead of an append. */
+    private static final double OTHER_TOKEN_SHARE = 0.1;
 
     private final RunContext context;
     private final Workload workload;
@@ -92,12 +96,18 @@ final class Sender implements Runnable {
         } else {
             series = isMerchant ? Series.MERCHANT_DEFAULT : Series.CARD_DEFAULT;
         }
-        AggregateRead read = new AggregateRead(
-                context,
-                isMerchant,
-                isMerchant ? transaction.merchant() : transaction.card(),
-                allowsStale ? workload.maxStaleness().toMillis() : 0,
-                charge == null ? null : charge.result());
+        long maxStalenessMillis = allowsStale ? workload.maxStaleness().toMillis() : 0;
+        KeyedAnswer other = charge != null && random.nextDouble() < OTHER_TOKEN_SHARE
+                ? context.latestAnswers().findAnswer(isMerchant)
+                : null;
+        AggregateRead read = other != null
+                ? new AggregateRead(context, isMerchant, other.key(), maxStalenessMillis, other.answer())
+                : new AggregateRead(
+                        context,
+                        isMerchant,
+                        isMerchant ? transaction.merchant() : transaction.card(),
+                        maxStalenessMillis,
+                        charge == null ? null : charge.result());
         dispatcher.sendRequest(read, series, clientIndex, dueNanos, nowNanos);
     }
 

@@ -194,6 +194,19 @@ class AggregateCheckTest extends HistoryFixture {
     }
 
     @Test
+    void reportsMerchantAnswerBeforeTheTokenOfAnotherMerchantAnswer() {
+        readMerchant(new Read(400, 24, 3, 70).withStaleness(50, 100).withToken(0, 25), 20, 7);
+        assertViolations(MINIMUM_POSITION);
+    }
+
+    @Test
+    void acceptsTokenAfterTheLastEventOfTheMerchant() {
+        readMerchant(new Read(400, 25, 3, 70).withStaleness(50, 100).withToken(0, 25), 20, 7);
+        readMerchant(new Read(400, 25, 3, 70).withStaleness(50, 100).withToken(1, 9), 20, 7);
+        assertViolations();
+    }
+
+    @Test
     void reportsPositionThatCoversALaterAppend() {
         readCard(new Read(150, 20, 2, 30));
         assertViolations(REAL_TIME_ORDER);

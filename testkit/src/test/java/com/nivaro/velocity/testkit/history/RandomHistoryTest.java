@@ -53,7 +53,9 @@ class RandomHistoryTest extends HistoryFixture {
                     nowNanos + 3,
                     0,
                     createPosition(partition, offsets[partition]),
-                    isMerchant ? createPosition(0, step) : createPosition(partition, offsets[partition]),
+                    isMerchant
+                            ? createPosition(0, offsets[0] + offsets[1])
+                            : createPosition(partition, offsets[partition]),
                     asOfMillis,
                     false,
                     0,
