@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.LocalizedNames;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -131,6 +132,7 @@ public final class CheckpointStorage implements AutoCloseable {
             Manifest.createEmpty(partition).writeTo(temporaryDirectory, writePacer);
             Directories.renameDurably(temporaryDirectory, paths.root());
         }
+        LocalizedNames.renameFiles(paths.root());
         return new PartitionStore(
                 partition, paths, rocksResources.getOptions(), writePacer, transferPacer, trash, wasDamaged);
     }

@@ -18,7 +18,7 @@ record FilterStage(int lineCount, long keyCount, long imageSequence, long logged
     static final int MAX_LINE_COUNT = 1 << 24;
 
     String getImageName(int stageIndex) {
-        return "filter-%d-%d".formatted(stageIndex, imageSequence);
+        return "filter-" + stageIndex + "-" + imageSequence;
     }
 
     static String getLogName(long sequence) {

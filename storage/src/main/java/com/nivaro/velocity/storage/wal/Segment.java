@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.wal;
 
 import java.nio.file.Path;
+import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,8 @@ record Segment(int number, long salt, Path path, long sizeBytes) {
     private static final Pattern FILE_NAME = Pattern.compile("([01][0-9]{9})-([0-9a-f]{16})\\.wal");
 
     static Segment create(Path directory, int number, long salt, long sizeBytes) {
-        return new Segment(number, salt, directory.resolve("%010d-%016x.wal".formatted(number, salt)), sizeBytes);
+        String name = String.format(Locale.ROOT, "%010d-%016x.wal", number, salt);
+        return new Segment(number, salt, directory.resolve(name), sizeBytes);
     }
 
     static @Nullable Segment parse(Path path, long sizeBytes) {

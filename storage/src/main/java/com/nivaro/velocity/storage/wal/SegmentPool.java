@@ -15,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentPool {
     private static final String FREE_SUFFIX = ".free";
+    private static final String ZEROING_NAME = "zeroing.tmp";
+
+    /** A file system creates {@code lost+found} if the directory is its root. */
+    private static final Set<String> IGNORED_NAMES = Set.of(ZEROING_NAME, "lost+found");
+
     private static final int FIRST_SEGMENT_BYTES = 1 << 20;
     private static final int SEGMENT_GROWTH_FACTOR = 4;
     private static final int FILL_CHUNK_BYTES = DirectFiles.BACKGROUND_REQUEST_BYTES;
@@ -45,10 +51,15 @@ final class SegmentPool {
         nextSizeBytes = Math.min(FIRST_SEGMENT_BYTES, options.segmentBytes());
     }
 
-    /** Adopts the free files of the directory, and returns its segments, oldest first. */
+    /**
+     * Adopts the free files of the directory, and returns its segments, oldest first.
+     *
+     * @throws IOException if the directory has any other file, which may be a segment with acknowledged writes
+     */
     List<Segment> loadDirectory() throws IOException {
         Files.createDirectories(options.directory());
         Directories.syncPath(options.directory().resolve(".."));
+        LocalizedSegments.migrateDirectory(options.directory());
         List<Segment> segments = new ArrayList<>();
         try (Stream<Path> paths = Files.list(options.directory())) {
             for (Path path : paths.sorted().toList()) {
@@ -58,6 +69,10 @@ final class SegmentPool {
                     nextNumber = segment.number() + 1;
                 } else if (path.toString().endsWith(FREE_SUFFIX)) {
                     freeFiles.add(new FreeFile(path, Files.size(path)));
+                } else if (!IGNORED_NAMES.contains(path.getFileName().toString())) {
+                    throw new IOException(("%s is not a file of the write-ahead log; restore its name if it is a"
+                                    + " segment, and otherwise move it out of that directory")
+                            .formatted(path));
                 }
             }
         }
@@ -110,7 +125,7 @@ final class SegmentPool {
     }
 
     private FreeFile createZeroedFile() throws IOException {
-        Path path = options.directory().resolve("zeroing.tmp");
+        Path path = options.directory().resolve(ZEROING_NAME);
         Files.write(path, new byte[0]);
         try (FileChannel channel = DirectFiles.openDirect(path, StandardOpenOption.WRITE)) {
             for (long offset = 0; offset < nextSizeBytes; offset += FILL_CHUNK_BYTES) {
