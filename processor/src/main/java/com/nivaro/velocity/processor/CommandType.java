@@ -30,6 +30,10 @@ enum CommandType {
     DIGEST(10),
     /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
     SKIP_DELTAS(11),
+    /** A repeated event with {@code exclude_current}: the whole answer; see {@link FirstAnswers}. */
+    REPLAY_ANSWER(12),
+    /** A conflicting event that raises {@link EventRecord#conflictTime}: the sized record key, the record's value. */
+    RECORD_CONFLICT(13),
 
     /**
      * A new decision on an event or a key: the sized decision body, a snapshot of {@link KeyStateUpdates}, then the

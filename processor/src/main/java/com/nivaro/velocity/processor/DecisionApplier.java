@@ -10,7 +10,7 @@ import com.nivaro.velocity.protocol.PackedText;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Applies bindings and decisions. The updates, the outcome and its feed record take effect in one command. */
+/** Applies decisions. The updates, the outcome and its feed record take effect in one command. */
 final class DecisionApplier {
     private final Schema schema;
     private final PartitionComponents components;
@@ -18,6 +18,7 @@ final class DecisionApplier {
     private final RecentRecords records;
     private final EventApplier events;
     private final EventAggregator aggregator;
+    private final FirstAnswers firstAnswers;
     private final WindowOperation primaryKey = new WindowOperation();
 
     DecisionApplier(Schema schema, PartitionComponents components, EventApplier events) {
@@ -27,11 +28,7 @@ final class DecisionApplier {
         aggregator = new EventAggregator(schema, components);
         progress = components.progress();
         records = components.records();
-    }
-
-    void applyBinding(ByteReader command) {
-        byte[] key = command.readSizedBytes();
-        records.putRecord(key, command.readBytes(command.getRemaining()));
+        firstAnswers = new FirstAnswers(progress, records);
     }
 
     /** Applies a {@link CommandType#DECIDE}, and returns the value of the outcome record. */
@@ -82,8 +79,13 @@ final class DecisionApplier {
         byte[] outcome = recordOutcome(body, body.computeAppendDecisionId(event), verdict, values, state);
         boolean isRejected = !verdict.isApproved() && verdict.updatedEvent() == null;
         records.putRecord(body.createEventKey(), event.encodeWithOutcome(outcome, isRejected));
+        boolean excludesCurrent = (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0;
+        if (excludesCurrent) {
+            KeyWindows primary = windows.getWindows(primaryKey.windowsIndex);
+            firstAnswers.storeAnswer(primary, command.getArray(), recordKeyOffset, primaryKey, event.time());
+        }
         if (!isRejected) {
-            boolean loadsTotals = appendAnswer != null && (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) == 0;
+            boolean loadsTotals = appendAnswer != null && !excludesCurrent;
             aggregator.addEvent(command.getArray(), recordKeyOffset, primaryKey, event.time(), values, loadsTotals);
         }
         if (appendAnswer != null) {

@@ -136,7 +136,8 @@ final class EntryApplier {
     /** Returns the outcome record if the command is a decision. */
     private byte @Nullable [] applyCommand(CommandType type, boolean isAnswered) {
         switch (type) {
-            case BIND -> decisions.applyBinding(command);
+            case BIND, RECORD_CONFLICT ->
+                components.records().putRecord(command.readSizedBytes(), command.readBytes(command.getRemaining()));
             case DECIDE -> {
                 return decisions.applyDecision(command);
             }
@@ -161,7 +162,7 @@ final class EntryApplier {
             case BACKFILL -> schemas.applyBackfill(command, new EventAggregator(components.getSchema(), components));
             case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
-            case APPEND, DELIVER, SKIP_DELTAS, DUPLICATE, REFUSE, REPEAT_BINDING, OMITTED -> {}
+            case APPEND, DELIVER, SKIP_DELTAS, DUPLICATE, REFUSE, REPEAT_BINDING, REPLAY_ANSWER, OMITTED -> {}
         }
         return null;
     }
@@ -169,6 +170,10 @@ final class EntryApplier {
     private void answerCommand(CommandType type, byte @Nullable [] outcome, AnswerSink sink) {
         if (type == CommandType.REFUSE) {
             sink.refuse(ErrorCode.fromWireCode(command.readByte()), command.readString());
+            return;
+        }
+        if (type == CommandType.RECORD_CONFLICT) {
+            sink.refuse(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE);
             return;
         }
         ByteWriter answer = sink.beginAnswer();
@@ -182,7 +187,11 @@ final class EntryApplier {
         switch (type) {
             case GUARDED_APPEND -> answer.writeBytes(appendAnswer.getArray(), 0, appendAnswer.getSize());
             case DUPLICATE, GUARDED_DUPLICATE -> events.writeDuplicateAnswer(command, answer);
-            case BIND, REPEAT_BINDING -> components.progress().writePosition(answer);
+            case REPLAY_ANSWER -> answer.writeBytes(command.getArray(), command.getOffset(), command.getRemaining());
+            case BIND, REPEAT_BINDING -> {
+                components.progress().writePosition(answer);
+                answer.writeBoolean(type == CommandType.BIND);
+            }
             case ACCEPT_RESTORE -> answer.writeVarLong(components.restoreGuard().getLostSinceMillis());
             default -> {}
         }

@@ -12,6 +12,7 @@ final class EventApplier {
     private final RecentRecords records;
     private final PartitionWindows windows;
     private final EventAggregator aggregator;
+    private final FirstAnswers firstAnswers;
     private final FieldValues[] valuesByStream;
     private final ByteReader reader = new ByteReader();
     private final ByteWriter scratch = new ByteWriter();
@@ -21,6 +22,7 @@ final class EventApplier {
         records = components.records();
         windows = components.windows();
         aggregator = new EventAggregator(schema, components);
+        firstAnswers = new FirstAnswers(progress, records);
         valuesByStream = schema.getStreams().stream()
                 .map(stream -> new FieldValues(stream.fields()))
                 .toArray(FieldValues[]::new);
@@ -46,8 +48,8 @@ final class EventApplier {
         values.loadFields(payload, reader.getOffset(), reader.getRemaining());
         boolean excludesCurrent = (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0;
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
-        if (answer != null && excludesCurrent) {
-            primary.loadTotals(payload, key.keyOffset, key.keyLength, logTime);
+        if (excludesCurrent) {
+            firstAnswers.storeAnswer(primary, payload, start, key, time);
         }
         aggregator.addEvent(payload, start, key, time, values, answer != null && !excludesCurrent);
 

@@ -7,9 +7,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value of an event's record: {@code u8} flags, {@code var} time, the {@code position} of its append, the mutable
- * {@code fields} that a decision has set, the outcome record of the decision that guarded its append, and last the
- * {@code fields} as sent. The mutable fields and the outcome each have a {@code var} length, and are present if flagged.
+ * The value of an event's record: {@code u8} flags, {@code var} time, the {@code position} of its append, the {@code
+ * var} conflict time, the mutable {@code fields} that a decision has set, the outcome record of the decision that guarded
+ * its append, and last the {@code fields} as sent. The conflict time, the mutable fields and the outcome are present if
+ * flagged; the last two each have a {@code var} length.
+ *
+ * @param conflictTime the highest time of this event and of the requests that were refused as conflicts with it. The
+ *     record is kept until that time has expired, so such a request can never take effect.
  */
 record EventRecord(
         byte[] array,
@@ -17,6 +21,7 @@ record EventRecord(
         long time,
         long epoch,
         long offset,
+        long conflictTime,
         int mutableFieldsOffset,
         int mutableFieldsLength,
         int outcomeOffset,
@@ -25,7 +30,9 @@ record EventRecord(
     private static final int FLAG_MUTABLE_FIELDS = 2;
     private static final int FLAG_OUTCOME = 4;
     private static final int FLAG_REJECTED = 8;
-    private static final int KNOWN_FLAGS = FLAG_EXPLICIT_TIME | FLAG_MUTABLE_FIELDS | FLAG_OUTCOME | FLAG_REJECTED;
+    private static final int FLAG_CONFLICT_TIME = 16;
+    private static final int KNOWN_FLAGS =
+            FLAG_EXPLICIT_TIME | FLAG_MUTABLE_FIELDS | FLAG_OUTCOME | FLAG_REJECTED | FLAG_CONFLICT_TIME;
 
     static EventRecord decode(byte[] value) {
         ByteReader reader = new ByteReader(value);
@@ -36,6 +43,7 @@ record EventRecord(
         long time = reader.readVarLong();
         long epoch = reader.readVarLong();
         long offset = reader.readVarLong();
+        long conflictTime = (flags & FLAG_CONFLICT_TIME) != 0 ? reader.readVarLong() : time;
         int mutableFieldsLength = (flags & FLAG_MUTABLE_FIELDS) != 0 ? reader.readVarInt() : 0;
         int mutableFieldsOffset = reader.skipBytes(mutableFieldsLength);
         int outcomeOffset = reader.skipBytes((flags & FLAG_OUTCOME) != 0 ? reader.readVarInt() : 0);
@@ -45,6 +53,7 @@ record EventRecord(
                 time,
                 epoch,
                 offset,
+                conflictTime,
                 mutableFieldsOffset,
                 mutableFieldsLength,
                 outcomeOffset,
@@ -88,20 +97,29 @@ record EventRecord(
     }
 
     EventRecord withMutableFields(byte[] mutableFields) {
-        return decode(encodeValue(flags | FLAG_MUTABLE_FIELDS, mutableFields, findOutcome()));
+        return decode(encodeValue(flags | FLAG_MUTABLE_FIELDS, conflictTime, mutableFields, findOutcome()));
     }
 
     /** Returns the value of this record with the outcome of its append. */
     byte[] encodeWithOutcome(byte[] outcome, boolean isRejected) {
         return encodeValue(
-                flags | FLAG_OUTCOME | (isRejected ? FLAG_REJECTED : 0),
-                Arrays.copyOfRange(array, mutableFieldsOffset, mutableFieldsOffset + mutableFieldsLength),
-                outcome);
+                flags | FLAG_OUTCOME | (isRejected ? FLAG_REJECTED : 0), conflictTime, copyMutableFields(), outcome);
     }
 
-    private byte[] encodeValue(int newFlags, byte[] mutableFields, byte @Nullable [] outcome) {
+    byte[] encodeWithConflictTime(long newConflictTime) {
+        return encodeValue(flags | FLAG_CONFLICT_TIME, newConflictTime, copyMutableFields(), findOutcome());
+    }
+
+    private byte[] copyMutableFields() {
+        return Arrays.copyOfRange(array, mutableFieldsOffset, mutableFieldsOffset + mutableFieldsLength);
+    }
+
+    private byte[] encodeValue(int newFlags, long newConflictTime, byte[] mutableFields, byte @Nullable [] outcome) {
         ByteWriter value = new ByteWriter(256);
         writeHeader(newFlags, time, epoch, offset, value);
+        if ((newFlags & FLAG_CONFLICT_TIME) != 0) {
+            value.writeVarLong(newConflictTime);
+        }
         if ((newFlags & FLAG_MUTABLE_FIELDS) != 0) {
             value.writeSizedBytes(mutableFields);
         }

@@ -30,19 +30,17 @@ record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte
 
     @Override
     public byte[][] getRecordKeys() {
-        return new byte[][] {recordKey};
+        return excludesCurrent ? new byte[][] {recordKey, createAnswerKey()} : new byte[][] {recordKey};
+    }
+
+    byte[] createAnswerKey() {
+        return RecordKeys.writeAnswerKey(recordKey, 0, recordKey.length, new ByteWriter(recordKey.length))
+                .toByteArray();
     }
 
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        EventRecord original = EventRecord.findRetained(stream, stored[0], timeMillis);
-        if (original != null) {
-            if (repeatsEvent(original) && original.findOutcome() == null) {
-                int prefixOffset = CommandType.DUPLICATE.beginCommand(entry);
-                SizePrefix.endContent(writeDuplicateBody(original, entry), prefixOffset);
-            } else {
-                CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, CONFLICT_MESSAGE, entry);
-            }
+        if (tryWriteRepetition(stored, null, timeMillis, entry)) {
             return;
         }
         String violation = findViolation(StreamDefinition.NO_DECISION, timeMillis);
@@ -54,8 +52,27 @@ record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte
         }
     }
 
-    boolean repeatsEvent(EventRecord original) {
-        return time == (original.hasExplicitTime() ? original.time() : NO_TIME) && original.hasFields(fields);
+    /**
+     * Writes a duplicate or a refusal and returns true, unless the identity is free for this event.
+     *
+     * @param guard the decision that the request names, or null
+     */
+    boolean tryWriteRepetition(
+            byte[] @Nullable [] stored, @Nullable DecisionBody guard, long timeMillis, ByteWriter entry) {
+        if (stored[0] == null) {
+            return false;
+        }
+        EventRecord original = EventRecord.decode(stored[0]);
+        if (stream.isExpired(original.time(), timeMillis)) {
+            if (time > original.conflictTime()) {
+                return false;
+            }
+        } else if (repeatsRequest(original, guard)) {
+            writeDuplicate(original, stored, timeMillis, entry);
+            return true;
+        }
+        writeConflict(original, timeMillis, entry);
+        return true;
     }
 
     /** Returns why this event, if it is new and names {@code decisionId}, is refused; or null. */
@@ -66,6 +83,10 @@ record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte
             return "decision must be %s: it is the required_decision of stream %s"
                     .formatted(stream.decisions().get(requiredDecisionId).name(), stream.name());
         }
+        return findTimeViolation(timeMillis);
+    }
+
+    private @Nullable String findTimeViolation(long timeMillis) {
         if (stream.isExpired(time, timeMillis)) {
             return time == NO_TIME
                     ? "time is required, because stream %s has a retention".formatted(stream.name())
@@ -84,11 +105,54 @@ record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte
         return entry.writeBytes(fields);
     }
 
-    ByteWriter writeDuplicateBody(EventRecord original, ByteWriter entry) {
+    private boolean repeatsRequest(EventRecord original, @Nullable DecisionBody guard) {
+        byte[] outcome = original.findOutcome();
+        return time == (original.hasExplicitTime() ? original.time() : NO_TIME)
+                && original.hasFields(fields)
+                && (outcome == null ? guard == null : guard != null && OutcomeRecord.hasBody(outcome, guard));
+    }
+
+    /**
+     * A conflict tells the caller that no attempt with this payload ever takes effect. Where events expire, the record
+     * must therefore outlive the request's time; and a request whose time has expired may have been stored earlier.
+     */
+    private void writeConflict(EventRecord original, long timeMillis, ByteWriter entry) {
+        String violation = stream.hasRetention() ? findTimeViolation(timeMillis) : null;
+        if (violation != null) {
+            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
+        } else if (stream.hasRetention() && time > original.conflictTime()) {
+            int prefixOffset = CommandType.RECORD_CONFLICT.beginCommand(entry);
+            entry.writeSizedBytes(recordKey).writeBytes(original.encodeWithConflictTime(time));
+            SizePrefix.endContent(entry, prefixOffset);
+        } else {
+            CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, CONFLICT_MESSAGE, entry);
+        }
+    }
+
+    private void writeDuplicate(EventRecord original, byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        byte[] outcome = original.findOutcome();
+        int prefixOffset;
+        if (excludesCurrent) {
+            prefixOffset = CommandType.REPLAY_ANSWER.beginCommand(entry);
+            if (outcome != null) {
+                OutcomeRecord.writeOutcome(outcome, entry.writeBoolean(true));
+            }
+            FirstAnswers.writeReplay(original, stored[1], timeMillis, entry);
+        } else if (outcome == null) {
+            prefixOffset = CommandType.DUPLICATE.beginCommand(entry);
+            writeDuplicateBody(original, entry);
+        } else {
+            prefixOffset = CommandType.GUARDED_DUPLICATE.beginCommand(entry);
+            writeDuplicateBody(original, entry.writeSizedBytes(outcome));
+        }
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    private void writeDuplicateBody(EventRecord original, ByteWriter entry) {
         ByteReader key = new ByteReader(recordKey);
         entry.writeVarLong(RecordKeys.readStreamId(key));
         PackedText.skip(key);
         entry.writeBytes(recordKey, key.getOffset(), key.getRemaining());
-        return entry.writeVarLong(original.epoch()).writeVarLong(original.offset());
+        entry.writeVarLong(original.epoch()).writeVarLong(original.offset());
     }
 }

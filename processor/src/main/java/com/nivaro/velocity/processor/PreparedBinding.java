@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import org.jspecify.annotations.Nullable;
@@ -7,9 +8,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The first step of a decision, which binds its idempotency key to one primary key for ever. The partition of that key
  * then executes one request for it. The rest of the request is not bound, so that one that was refused after this step
- * can be corrected.
+ * can be corrected. A decision that is unavailable here binds no key, but passes with a bound one to replay its outcome.
  */
-record PreparedBinding(DecisionBody body, int targetPartition) implements PreparedWrite {
+record PreparedBinding(
+        StreamDefinition stream, DecisionBody body, int targetPartition, DecisionAvailability availability)
+        implements PreparedWrite {
     static final String CONFLICT_MESSAGE = "the idempotency key was used for another request";
 
     @Override
@@ -22,6 +25,9 @@ record PreparedBinding(DecisionBody body, int targetPartition) implements Prepar
         byte[] binding = stored[0];
         byte[] fingerprint = body.computeFingerprint();
         if (binding == null) {
+            if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
+                return;
+            }
             int prefixOffset = CommandType.BIND.beginCommand(entry);
             entry.writeSizedBytes(body.createBindingKey());
             entry.writeBytes(BindingRecord.encodeValue(targetPartition, fingerprint));

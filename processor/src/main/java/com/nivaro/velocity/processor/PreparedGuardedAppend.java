@@ -10,7 +10,12 @@ record PreparedGuardedAppend(
         implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
-        return readsKeyState() ? new byte[][] {append.recordKey(), body.createStateKey()} : append.getRecordKeys();
+        if (!readsKeyState()) {
+            return append.getRecordKeys();
+        }
+        return append.excludesCurrent()
+                ? new byte[][] {append.recordKey(), append.createAnswerKey(), body.createStateKey()}
+                : new byte[][] {append.recordKey(), body.createStateKey()};
     }
 
     @Override
@@ -20,9 +25,7 @@ record PreparedGuardedAppend(
 
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        EventRecord original = EventRecord.findRetained(append.stream(), stored[0], timeMillis);
-        if (original != null) {
-            writeRepetition(original, entry);
+        if (append.tryWriteRepetition(stored, body, timeMillis, entry)) {
             return;
         }
         if (availability.tryWriteRefusal(append.stream(), body.decisionId(), timeMillis, entry)) {
@@ -35,16 +38,6 @@ record PreparedGuardedAppend(
             SizePrefix.endContent(append.writeAppendBody(entry), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
-        }
-    }
-
-    private void writeRepetition(EventRecord original, ByteWriter entry) {
-        byte[] outcome = original.findOutcome();
-        if (outcome != null && append.repeatsEvent(original) && OutcomeRecord.hasBody(outcome, body)) {
-            int prefixOffset = CommandType.GUARDED_DUPLICATE.beginCommand(entry);
-            SizePrefix.endContent(append.writeDuplicateBody(original, entry.writeSizedBytes(outcome)), prefixOffset);
-        } else {
-            CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE, entry);
         }
     }
 }

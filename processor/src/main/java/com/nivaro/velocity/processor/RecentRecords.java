@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,12 @@ final class RecentRecords implements AutoCloseable {
         activeBytes += keyLength + valueLength;
         digest.addBytes(key, keyOffset, keyLength);
         digest.addBytes(value, 0, valueLength);
+    }
+
+    /** Puts a record that no command reads. It is not in the digest, because 0.1.0 applied the same log without it. */
+    void putDerivedRecord(ByteWriter key, ByteWriter value) {
+        active.put(key.getArray(), 0, key.getSize(), value.getArray(), 0, value.getSize());
+        activeBytes += key.getSize() + value.getSize();
     }
 
     byte @Nullable [] findRecord(byte[] key) {

@@ -4,7 +4,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.nio.ByteBuffer;
 
-/** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kinds from 5 up are unused. */
+/** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kinds from 6 up are unused. */
 final class RecordKeys {
     private static final int KIND_BITS = 4;
     private static final int KIND_EVENT = 0;
@@ -12,6 +12,8 @@ final class RecordKeys {
     private static final int KIND_OUTCOME = 2;
     private static final int KIND_FEED = 3;
     private static final int KIND_STATE = 4;
+    private static final int KIND_ANSWER = 5;
+    private static final int KIND_MASK = (1 << KIND_BITS) - 1;
     private static final int MAX_HEADER_BYTES = 5;
 
     private RecordKeys() {}
@@ -48,8 +50,17 @@ final class RecordKeys {
         return createKey(streamId, KIND_STATE, array, keyOffset, keyLength);
     }
 
+    /** Writes the key in {@link FirstAnswers} for the event key from {@code start} to {@code end}. */
+    static ByteWriter writeAnswerKey(byte[] array, int start, int end, ByteWriter key) {
+        return key.writeByte(array[start] | KIND_ANSWER).writeBytes(array, start + 1, end - start - 1);
+    }
+
     static boolean isEventKey(byte[] key) {
-        return (key[0] & ((1 << KIND_BITS) - 1)) == KIND_EVENT;
+        return (key[0] & KIND_MASK) == KIND_EVENT;
+    }
+
+    static boolean isAnswerKey(byte[] key) {
+        return (key[0] & KIND_MASK) == KIND_ANSWER;
     }
 
     /** Advances past the start of a key and returns its stream. */

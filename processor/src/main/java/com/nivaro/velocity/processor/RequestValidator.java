@@ -136,7 +136,7 @@ final class RequestValidator {
     PreparedWrite prepareBinding(ByteReader reader) {
         DecisionBody body = readDecisionBody(reader);
         requireLocal(findPartition(body.array(), body.idempotencyKeyOffset(), body.keyOffset()), IDEMPOTENCY_KEY);
-        return new PreparedBinding(body, findTargetPartition(body));
+        return new PreparedBinding(streams.get(body.streamId()), body, findTargetPartition(body), availability);
     }
 
     PreparedWrite prepareDecision(ByteReader reader) {

@@ -52,6 +52,7 @@ class DecisionPropertyTest {
         model = new LimitModel();
         now = 1_700_000_000_000L;
         sentWrites.clear();
+        proposals.clear();
         replicas.clear();
         try (var first = new TestReplica(LimitModel.SCHEMA, 0, 1, 1);
                 var second = new TestReplica(LimitModel.SCHEMA, 0, 1, 2)) {

@@ -96,6 +96,7 @@ final class LimitModel {
     }
 
     private final List<StoredCharge> charges = new ArrayList<>();
+    private final List<Charge> conflicts = new ArrayList<>();
     private final Map<String, Long> balances = new HashMap<>();
     private final Map<String, Long> limits = new HashMap<>();
     private final Map<String, Request> requestsByKey = new HashMap<>();
@@ -104,13 +105,15 @@ final class LimitModel {
 
     Expectation applyCharge(Charge charge, long now) {
         StoredCharge original = findCharge(charge.card(), charge.id(), now);
-        if (original != null) {
-            return original.charge.equals(charge)
-                    ? new Expectation(null, true, original.outcome)
-                    : new Expectation(ErrorCode.IDENTITY_CONFLICT, false, null);
+        if (original != null && original.charge.equals(charge)) {
+            return new Expectation(null, true, original.outcome);
         }
         if (charge.time() <= now - RETENTION_MILLIS) {
             return new Expectation(ErrorCode.INVALID_INPUT, false, null);
+        }
+        if (original != null || conflicts.stream().anyMatch(conflict -> isCoveredBy(charge, conflict))) {
+            conflicts.add(charge);
+            return new Expectation(ErrorCode.IDENTITY_CONFLICT, false, null);
         }
         StoredCharge stored = new StoredCharge(charge);
         String card = charge.card();
@@ -162,6 +165,13 @@ final class LimitModel {
 
     List<String> getFeedReasons() {
         return feedReasons;
+    }
+
+    /** After a conflict, an id is free only for a later time. */
+    private static boolean isCoveredBy(Charge charge, Charge conflict) {
+        return charge.card().equals(conflict.card())
+                && charge.id().equals(conflict.id())
+                && charge.time() <= conflict.time();
     }
 
     private String configureCard(Request request, long now) {

@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.AggregateValues;
+import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
@@ -62,6 +64,26 @@ class SchemaChangeTest {
     }
 
     @Test
+    void bindsNoIdempotencyKeyWhileAnAggregateIsIncomplete() {
+        appendEvent("e1", TIME);
+        changeSchema(false, TIME, "", SPEND.formatted("1s"), "", CHECK.formatted("spend"));
+        assertThatThrownBy(() -> bindKey("k", "c1", TIME))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.AGGREGATE_INCOMPLETE);
+        assertThat(bindKey("k", "c2", TIME + 1000)).isTrue();
+    }
+
+    @Test
+    void bindsNoIdempotencyKeyForADroppedDecision() {
+        assertThat(bindKey("before", "c1", TIME)).isTrue();
+        changeSchema(false, TIME, "", "", "", "");
+        assertThat(bindKey("before", "c1", TIME)).isFalse();
+        for (String card : List.of("c1", "c2")) {
+            assertThatThrownBy(() -> bindKey("after", card, TIME))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNKNOWN_DECISION);
+        }
+    }
+
+    @Test
     void deduplicatesAnEventThatLacksANewDefaultAndCannotHaveANewKey() {
         appendEvent("e1", TIME);
         changeSchema(
@@ -113,6 +135,14 @@ class SchemaChangeTest {
     private Answers.Decision decide(String idempotencyKey, long time) {
         byte[] body = REQUESTS.encodeDecision("check", idempotencyKey, "c", null, Map.of());
         return Answers.readDecision(replica.executeWrite(FrameType.DECIDE, body, time), REQUESTS.getStream());
+    }
+
+    /** Returns whether the binding is new. */
+    private boolean bindKey(String idempotencyKey, String card, long time) {
+        byte[] body = REQUESTS.encodeDecision("check", idempotencyKey, card, null, Map.of());
+        ByteReader answer = replica.executeWrite(FrameType.BIND, body, time);
+        Position.read(answer, 0);
+        return answer.readBoolean();
     }
 
     private void assertRefused(String idempotencyKey, long time, ErrorCode code) {

@@ -69,8 +69,8 @@ public sealed interface Response {
     record Appended(Position position, long asOf, boolean isDuplicate, Position original, AggregateList aggregates)
             implements Answer, HasAggregates {}
 
-    /** Answers a bind. */
-    record Bound(Position position) implements Answer {}
+    /** Answers a bind; {@code isNew} if this attempt created the binding. */
+    record Bound(Position position, boolean isNew) implements Answer {}
 
     /** A stored decision; {@code reason} is empty if it was approved. */
     record Outcome(Position position, long time, boolean isApproved, String reason, String decisionId, long refunded) {}

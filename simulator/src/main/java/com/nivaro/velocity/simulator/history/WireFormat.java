@@ -108,7 +108,7 @@ public final class WireFormat {
         }
         Response response = switch (operation) {
             case Append _ -> readAppended(partition, reader);
-            case Bind _ -> new Bound(Position.read(reader, partition));
+            case Bind _ -> new Bound(Position.read(reader, partition), reader.readBoolean());
             case Refund _ -> new Decided(reader.readBoolean(), readOutcome(partition, reader));
             case ReadAggregates _ ->
                 new Aggregates(readHeader(partition, reader), readValues(reader), readSources(reader));
