@@ -9,7 +9,9 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -19,6 +21,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decisions, key state, outcome lookups and the outcome feed. */
@@ -27,13 +30,23 @@ final class DecisionCalls {
 
     private DecisionCalls() {}
 
-    /** Binds the idempotency key to the primary key in its own partition, then decides in the primary key's. */
+    /** Validates the request, and then sends it with the spelling of its idempotency key that has an outcome, if any. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
+        StreamCodec stream = call.cluster().getStream(streamName);
+        String unquotedKey = IdempotencyKeys.removeQuotes(request.getIdempotencyKey());
+        Supplier<CompletableFuture<DecisionResult>> unquoted = prepareDecision(call, stream, request, unquotedKey);
+        return findStoredSpelling(call, stream, request.getIdempotencyKey(), ReadOptions.DEFAULTS)
+                .thenCompose(key ->
+                        (key.equals(unquotedKey) ? unquoted : prepareDecision(call, stream, request, key)).get());
+    }
+
+    /** The result binds the idempotency key to the primary key in its own partition, then decides in the primary key's. */
+    private static Supplier<CompletableFuture<DecisionResult>> prepareDecision(
+            Call call, StreamCodec stream, DecisionRequest request, String idempotencyKey) {
         ClusterMetadata cluster = call.cluster();
-        StreamCodec stream = cluster.getStream(streamName);
         int decisionIndex = stream.getDecisionIndex(request.getDecision());
         ByteWriter body = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(decisionIndex);
-        int bindingPartition = cluster.writePartitionKey(body, IDEMPOTENCY_KEY_LABEL, request.getIdempotencyKey());
+        int bindingPartition = cluster.writePartitionKey(body, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
         int keyPartition = cluster.writePartitionKey(body, "key", stream.encodePrimaryKey(request.getKey()));
         String eventId = request.getEventId();
         body.writeBoolean(eventId != null);
@@ -43,7 +56,7 @@ final class DecisionCalls {
         FieldCodec parameters = stream.getParameters(decisionIndex);
         parameters.writeValues(body, parameters.resolveValues(request.getParameters()));
         EventCalls.requireSize(body, "decision request");
-        return call.submitWrite(
+        return () -> call.submitWrite(
                         FrameType.BIND,
                         bindingPartition,
                         body,
@@ -95,6 +108,32 @@ final class DecisionCalls {
             Call call, String streamName, String decisionName, String idempotencyKey, ReadOptions options) {
         StreamCodec stream = call.cluster().getStream(streamName);
         stream.getDecisionIndex(decisionName);
+        return findStoredSpelling(call, stream, idempotencyKey, options)
+                .thenCompose(key -> findStoredOutcome(call, stream, key, options))
+                .thenApply(found -> found.filter(outcome -> outcome.decision().equals(decisionName)));
+    }
+
+    /**
+     * Returns the unquoted spelling of {@code key}, unless release 0.1.0, which took quotes as part of a key, stored an
+     * outcome under the quoted one. If it stored both, each keeps its own. See journal/input-rules.md.
+     */
+    private static CompletableFuture<String> findStoredSpelling(
+            Call call, StreamCodec stream, String key, ReadOptions options) {
+        String quotedKey = IdempotencyKeys.addQuotes(key);
+        if (quotedKey.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_KEY_BYTES) {
+            return CompletableFuture.completedFuture(IdempotencyKeys.removeQuotes(key));
+        }
+        return findStoredOutcome(call, stream, quotedKey, options).thenCompose(quotedOutcome -> {
+            if (quotedOutcome.isEmpty()) {
+                return CompletableFuture.completedFuture(IdempotencyKeys.removeQuotes(key));
+            }
+            return findStoredOutcome(call, stream, key, options)
+                    .thenApply(ownOutcome -> ownOutcome.isPresent() ? key : quotedKey);
+        });
+    }
+
+    private static CompletableFuture<Optional<DecisionResult>> findStoredOutcome(
+            Call call, StreamCodec stream, String idempotencyKey, ReadOptions options) {
         ByteWriter query = new ByteWriter();
         int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
         ByteWriter outcomeQuery =
@@ -109,7 +148,6 @@ final class DecisionCalls {
             ReadHeader.read(answer, partition);
             return answer.readBoolean()
                     ? readOutcome(call.cluster(), stream, true, answer, partition)
-                            .filter(outcome -> outcome.decision().equals(decisionName))
                     : Optional.empty();
         };
         return call.submitRead(FrameType.READ_BINDING, bindingPartition, false, query, current, bindingDecoder)

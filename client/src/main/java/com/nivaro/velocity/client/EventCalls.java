@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,10 +45,7 @@ final class EventCalls {
         int keyPartition = cluster.writePartitionKey(
                 body, stream.getKeyLabel(0), stream.getFields().getPrimaryKey(values));
         if (event.hasTime()) {
-            if (event.getTimeMillis() < 0) {
-                throw new VelocityException(
-                        ErrorCode.INVALID_INPUT, "time=%d is below the minimum of 0".formatted(event.getTimeMillis()));
-            }
+            PlausibleTimes.requireEventTime(event.getTimeMillis());
             body.writeVarLong(event.getTimeMillis());
         }
         if (guard != null) {

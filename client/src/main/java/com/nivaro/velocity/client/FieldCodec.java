@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -150,6 +151,9 @@ final class FieldCodec {
                             labels[id],
                             type.name().toLowerCase(Locale.ROOT),
                             value.type().name().toLowerCase(Locale.ROOT)));
+        }
+        if (type == SchemaDescriptor.FieldType.TIMESTAMP) {
+            PlausibleTimes.requireTimestamp(labels[id], value.number());
         }
     }
 

@@ -16,8 +16,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -25,6 +27,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 class DecisionTest extends FakeClusterFixture {
     private static final DecisionRequest REFUND =
             DecisionRequest.of("refund", "r1", "4000").withEventId("e1").with("amount", 5);
+
+    @BeforeEach
+    void answerLookupsOfQuotedKeys() {
+        Consumer<FakeRequest> otherRequests = cluster.handler;
+        cluster.handler = request -> {
+            if (request.type() == FrameType.READ_BINDING) {
+                request.answerRead(writer -> writer.writeBoolean(false));
+            } else {
+                otherRequests.accept(request);
+            }
+        };
+    }
 
     @Test
     void bindsThenDecidesWithTheSameBody() throws Exception {
@@ -52,6 +66,36 @@ class DecisionTest extends FakeClusterFixture {
                         null,
                         Map.of("amount", 5L),
                         FakeCluster.CLUSTER_ID));
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "other, r1, r1",
+        "other, \"r1\", r1",
+        "\"r1\", r1, \"r1\"",
+        "\"r1\", \"r1\", \"r1\"",
+        "r1, \"r1\", r1",
+        "r1 \"r1\", r1, r1",
+        "r1 \"r1\", \"r1\", \"r1\""
+    })
+    void sendsTheSpellingThatHasAnOutcome(String storedKeys, String givenKey, String expectedKey) throws Exception {
+        CompletableFuture<String> boundKey = new CompletableFuture<>();
+        cluster.handler = request -> {
+            // Two zeros precede the key: the bounds of a read, or the stream and the decision.
+            ByteReader body = new ByteReader(request.body());
+            body.skipBytes(2);
+            String key = PackedText.read(body);
+            boolean isStored = List.of(storedKeys.split(" ")).contains(key);
+            switch (request.type()) {
+                case READ_BINDING ->
+                    request.answerRead(writer -> writer.writeBoolean(isStored).writeVarLong(4));
+                case READ_OUTCOME -> request.answerRead(writer -> writeOutcome(writer.writeBoolean(isStored), 0, 6));
+                default -> boundKey.complete(key);
+            }
+        };
+        client.decideAsync(
+                STREAM, DecisionRequest.of("refund", givenKey, "4000").with("amount", 5));
+        assertThat(boundKey.get()).isEqualTo(expectedKey);
     }
 
     @Test

@@ -24,7 +24,9 @@ class ValidationTest extends FakeClusterFixture {
                 "field 'merchant' has 258 bytes, outside the limit of 1 to 256");
         assertInvalid(Event.withId("1".repeat(257)).with("card", "4000").with("amount", 1), "id has 257 bytes");
         assertInvalid(event.with("note", "\ud800"), "field 'note'");
-        assertInvalid(event.withTime(-1), "time=-1");
+        assertInvalid(event.withTime(-1), "time is before 1980");
+        assertInvalid(event.withTime(1_793_611_800L), "not in seconds");
+        assertInvalid(event.withTime(1_793_611_800_000_000L), "time is after 2199");
         assertFailure(client.appendAsync(STREAM, event.with("note", "x".repeat(16_384))), ErrorCode.TOO_LARGE, "16384");
         assertThat(cluster.getWaitingRequestCount()).isZero();
     }

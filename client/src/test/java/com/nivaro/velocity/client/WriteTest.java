@@ -23,14 +23,14 @@ import org.junit.jupiter.params.provider.CsvSource;
 class WriteTest extends FakeClusterFixture {
     @Test
     void sendsEncodedEventToTheOwnersShardAndDecodesTheAnswer() throws Exception {
-        CompletableFuture<AppendResult> future =
-                client.appendAsync(STREAM, FakeCluster.createEvent().withTime(5).with("amount", -1));
+        CompletableFuture<AppendResult> future = client.appendAsync(
+                STREAM, FakeCluster.createEvent().withTime(1L << 42).with("amount", -1));
         FakeRequest request = cluster.takeRequest(FrameType.APPEND, 1);
         assertThat(request.partition()).isEqualTo(cluster.layout.findPartition("4000"));
         assertThat(request.shardIndex()).isEqualTo(cluster.layout.getShardIndex(request.partition(), 1, 2));
         assertThat(request.timeoutMillis()).isLessThan(60_000);
         assertThat(HexFormat.of().formatHex(request.body()))
-                .isEqualTo("0001" + "086531" + "124000" + "05" + "03086d31" + "0401");
+                .isEqualTo("0001" + "086531" + "124000" + "80808080808001" + "03086d31" + "0401");
         request.answerAppend(9);
         AppendResult result = future.get();
         assertThat(result.isDuplicate()).isFalse();

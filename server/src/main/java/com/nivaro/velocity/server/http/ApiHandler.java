@@ -8,6 +8,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import com.nivaro.velocity.server.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
@@ -163,7 +164,17 @@ final class ApiHandler {
         String idempotencyKey = RequestTarget.decodeUtf8(keys.getFirst(), IDEMPOTENCY_KEY_HEADER);
         DecisionRequest request =
                 StrictJsonReader.parseBody(body, json -> RequestBodies.readDecision(json, decision, idempotencyKey));
-        return client.decideAsync(stream, request.withTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS)));
+        DecisionRequest timedRequest = request.withTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS));
+        if (IdempotencyKeys.isSingleHeaderValue(idempotencyKey)) {
+            return client.decideAsync(stream, timedRequest);
+        }
+        // Release 0.1.0 accepted any value, so one that has an outcome is replayed.
+        return client.findOutcomeAsync(stream, decision, idempotencyKey, getReadOptions(target))
+                .thenCompose(outcome -> outcome.isPresent()
+                        ? client.decideAsync(stream, timedRequest)
+                        : CompletableFuture.failedFuture(StrictJsonReader.createInputError(
+                                "header '%s' must be one key, but is a list, as a proxy makes of a repeated header, or has a misplaced quote; put a key with a comma in double quotes"
+                                        .formatted(IDEMPOTENCY_KEY_HEADER))));
     }
 
     private CompletableFuture<?> readOutcomes(String stream, RequestTarget target) {

@@ -5,9 +5,8 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.input.StrictText;
 import io.netty.handler.codec.http.QueryStringDecoder;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
@@ -37,14 +36,7 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
 
     /** Decodes text that Netty has read as one character per byte. Replacing invalid bytes would merge distinct keys. */
     static String decodeUtf8(String octets, String description) {
-        try {
-            return StandardCharsets.UTF_8
-                    .newDecoder()
-                    .decode(ByteBuffer.wrap(octets.getBytes(StandardCharsets.ISO_8859_1)))
-                    .toString();
-        } catch (CharacterCodingException exception) {
-            throw StrictJsonReader.createInputError(description + " is not valid UTF-8");
-        }
+        return StrictText.decodeUtf8(description, octets.getBytes(StandardCharsets.ISO_8859_1));
     }
 
     void requireKnownParameters(List<String> knownNames) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.http;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.input.StrictText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -34,6 +35,7 @@ final class StrictJsonReader {
 
     /** Applies {@code decoder} to the one JSON value in {@code body}. */
     static <T> T parseBody(ByteWriter body, Function<StrictJsonReader, T> decoder) {
+        StrictText.requireJsonEncoding("the body", body.getArray(), 0, body.getSize());
         try (JsonParser parser = FACTORY.createParser(ObjectReadContext.empty(), body.getArray(), 0, body.getSize())) {
             parser.nextToken();
             T value = decoder.apply(new StrictJsonReader(parser));
