@@ -80,6 +80,10 @@ final class AggregateResults {
             }
             if (!isComplete(index, columns.getResultTime())) {
                 AggregateValues.writeIncompleteMark(answer);
+                if (!coversOneSetOfEvents(index)) {
+                    writeValueOfNoEvents(aggregate.function(), answer);
+                    continue;
+                }
             }
             int column = columnByAggregate[index];
             AggregateFunction function = aggregate.function();
@@ -119,6 +123,20 @@ final class AggregateResults {
             }
         }
         return true;
+    }
+
+    /** The sum and the count of an {@code avg} can have been added at different times. */
+    private boolean coversOneSetOfEvents(int index) {
+        Coverage first = columns.findCoverage(columnByAggregate[index]);
+        Coverage last = columns.findCoverage(lastColumnByAggregate[index]);
+        return first != null && last != null && first.hasSameEvents(last) && !first.isDamaged() && !last.isDamaged();
+    }
+
+    private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {
+        switch (function) {
+            case COUNT, SUM, COUNT_DISTINCT -> AggregateValues.writeInteger(answer, 0, 0);
+            case AVG, MIN, MAX, FIRST, LAST -> AggregateValues.writeNone(answer);
+        }
     }
 
     private void writeOtherValue(AggregateDefinition aggregate, int index, ByteWriter answer) {

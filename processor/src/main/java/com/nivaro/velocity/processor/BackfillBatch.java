@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -22,11 +23,11 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
 
     private final StreamDefinition stream;
     private final byte[] streamPrefix;
-    private final byte[] previousKey;
+    private final ScanPosition start;
     private final long lastOffset;
     private final long cutoff;
     private final List<byte[]> eventKeys = new ArrayList<>();
-    private byte[] lastKey = Coverage.AFTER_ALL_KEYS;
+    private ScanPosition end = ScanPosition.END;
     private int scannedCount;
     private int passedEventCount;
     private int eventBytes;
@@ -34,10 +35,8 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private BackfillBatch(StreamDefinition stream, List<Coverage> coverages, long logTime) {
         this.stream = stream;
         streamPrefix = RecordKeys.createEventKey(stream.id(), new byte[0], 0, 0);
-        previousKey = coverages.stream()
-                .map(Coverage::getBackfilledKey)
-                .min(Arrays::compareUnsigned)
-                .orElseThrow();
+        start = Collections.min(
+                coverages.stream().map(Coverage::getScanPosition).toList());
         lastOffset =
                 coverages.stream().mapToLong(Coverage::getAddedOffset).max().orElseThrow();
         cutoff = coverages.stream()
@@ -61,7 +60,7 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
 
     @Override
     public byte[] getStartKey() {
-        return previousKey.length == 0 ? streamPrefix : Arrays.copyOf(previousKey, previousKey.length + 1);
+        return start.getNextKey(streamPrefix);
     }
 
     @Override
@@ -81,7 +80,7 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
         boolean isFull =
                 eventKeys.size() == MAX_EVENT_COUNT || scannedCount == MAX_SCANNED_COUNT || eventBytes >= MAX_BYTES;
         if (isFull) {
-            lastKey = key;
+            end = ScanPosition.afterEvent(key);
         }
         return !isFull;
     }
@@ -94,12 +93,12 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         int prefixOffset = CommandType.BACKFILL.beginCommand(entry);
-        entry.writeVarLong(stream.id()).writeSizedBytes(previousKey);
-        byte[] endKey = lastKey;
+        start.write(entry.writeVarLong(stream.id()));
+        ScanPosition loggedEnd = end;
         for (int index = 0; index < stored.length; index++) {
             // Decisions may have enlarged the events since the checkpoint.
             if (entry.getSize() - prefixOffset > 2 * MAX_BYTES) {
-                endKey = eventKeys.get(index - 1);
+                loggedEnd = ScanPosition.afterEvent(eventKeys.get(index - 1));
                 break;
             }
             EventRecord event = EventRecord.findRetained(stream, stored[index], timeMillis);
@@ -107,7 +106,8 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                 entry.writeBoolean(true).writeSizedBytes(eventKeys.get(index)).writeSizedBytes(event.array());
             }
         }
-        entry.writeBoolean(false).writeSizedBytes(endKey).writeVarLong(passedEventCount);
+        loggedEnd.write(entry.writeBoolean(false));
+        entry.writeVarLong(passedEventCount);
         SizePrefix.endContent(entry, prefixOffset);
     }
 }

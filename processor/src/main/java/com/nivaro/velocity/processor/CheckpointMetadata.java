@@ -14,7 +14,10 @@ import java.util.function.Supplier;
  * partition and of its first schema, the later versions, and then each component's own section.
  */
 record CheckpointMetadata(int partition, int partitionCount) {
-    private static final int VERSION = 4;
+    private static final int VERSION = 5;
+
+    /** The format of release 0.1.0, which lacks the sections that {@link #restoreState} reads conditionally. */
+    private static final int RELEASED_VERSION = 4;
 
     /** Captures the state. Any thread may call the result, which does the work that grows with the outbox. */
     Supplier<byte[]> captureState(PartitionComponents components) {
@@ -32,6 +35,7 @@ record CheckpointMetadata(int partition, int partitionCount) {
         components.stateUpdates().writeCheckpoint(metadata);
         components.restoreGuard().writeCheckpoint(metadata);
         components.inbox().writeCheckpoint(metadata);
+        components.inbox().getLossDetector().writeCheckpoint(metadata);
         List<DeltaQueue> queues = components.outbox().createSnapshot();
         return () -> {
             ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
@@ -41,7 +45,9 @@ record CheckpointMetadata(int partition, int partitionCount) {
     }
 
     void restoreState(byte[] encoded, PartitionComponents components) {
-        ByteReader metadata = FormatVersions.readVersion(new ByteReader(encoded), VERSION, "checkpoint metadata");
+        boolean isReleased = encoded.length > 0 && encoded[0] == RELEASED_VERSION;
+        ByteReader metadata = FormatVersions.readVersion(
+                new ByteReader(encoded), isReleased ? RELEASED_VERSION : VERSION, "checkpoint metadata");
         int storedPartition = metadata.readVarInt();
         int storedPartitionCount = metadata.readVarInt();
         if (storedPartition != partition || storedPartitionCount != partitionCount) {
@@ -67,6 +73,9 @@ record CheckpointMetadata(int partition, int partitionCount) {
         components.stateUpdates().restoreCheckpoint(metadata);
         components.restoreGuard().restoreCheckpoint(metadata);
         components.inbox().restoreCheckpoint(metadata);
+        if (!isReleased) {
+            components.inbox().getLossDetector().restoreCheckpoint(metadata);
+        }
         components.outbox().restoreCheckpoint(metadata);
         metadata.requireEnd();
     }

@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ColumnStore implements AutoCloseable {
     private final List<Column> columns;
+
+    /** The number of predecessors. */
+    private final int generation;
+
     private final int replayedCount;
     private final long longestReplayedMillis;
     private final WindowStore store;
@@ -44,7 +48,9 @@ final class ColumnStore implements AutoCloseable {
 
     private long resultTime;
 
-    private ColumnStore(List<Column> columns, int[] replayedSlots, WindowStore store, List<ColumnTable> tables) {
+    private ColumnStore(
+            List<Column> columns, int generation, int[] replayedSlots, WindowStore store, List<ColumnTable> tables) {
+        this.generation = generation;
         this.columns = columns;
         this.store = store;
         this.tables = tables.toArray(ColumnTable[]::new);
@@ -69,6 +75,7 @@ final class ColumnStore implements AutoCloseable {
         int replayedCount = (int) columns.stream().filter(Column::isReplayed).count();
         return new ColumnStore(
                 columns,
+                0,
                 IntStream.range(0, replayedCount).toArray(),
                 new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed),
                 columns.stream()
@@ -97,10 +104,11 @@ final class ColumnStore implements AutoCloseable {
         for (Column column : requiredColumns) {
             if (!nextColumns.contains(column)) {
                 nextColumns.add(column);
-                nextTables.add(new ColumnTable(column, new Coverage(column.window(), sourceCount)));
+                nextTables.add(new ColumnTable(column, new Coverage(column.window(), sourceCount, generation)));
             }
         }
-        return new ColumnStore(List.copyOf(nextColumns), nextSlots.build().toArray(), store, nextTables);
+        return new ColumnStore(
+                List.copyOf(nextColumns), generation + 1, nextSlots.build().toArray(), store, nextTables);
     }
 
     List<Column> getColumns() {

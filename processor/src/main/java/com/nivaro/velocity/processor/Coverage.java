@@ -9,28 +9,35 @@ import java.util.Arrays;
  * Which events a column that was added to a live schema reflects.
  *
  * <p>As the <em>source</em> of events, a partition feeds the column those that it stored after the change, and the
- * earlier ones up to the key that its backfill has reached. As the <em>holder</em> of the column's values, it knows for
+ * earlier ones up to the position that its backfill has reached. As the <em>holder</em> of the column's values, it knows for
  * each source the latest time of an event that is missing. The column is complete once its window excludes them all.
  */
 final class Coverage {
-    private static final byte[] BEFORE_ALL_KEYS = {};
-
-    /** Sorts after every record key, because the kind in the low bits of the first byte of a key is less than 15. */
-    static final byte[] AFTER_ALL_KEYS = {-1};
 
     private static final long UNKNOWN_TIME = Long.MAX_VALUE;
 
     private final TimeWindow window;
     private final long[] missingTimeBySource;
+
+    /** By source: the end of the last batch of deltas that backfilled the column or reported progress, or 0. */
+    private final long[] backfillSequenceBySource;
+
+    private final int generation;
+    private boolean isDamaged;
     private long missingTime = UNKNOWN_TIME;
     private long addedOffset;
     private long ownMissingTime;
-    private byte[] backfilledKey = BEFORE_ALL_KEYS;
+    private ScanPosition scanPosition = ScanPosition.START;
     private boolean isBackfilling;
     private long pendingEventCount;
 
-    /** A primary key has one source, and a secondary key has every partition. */
-    Coverage(TimeWindow window, int sourceCount) {
+    /**
+     * @param sourceCount 1 for a primary key, and the partition count for a secondary key
+     * @param generation equal for the columns of a key that were added together
+     */
+    Coverage(TimeWindow window, int sourceCount, int generation) {
+        this.generation = generation;
+        backfillSequenceBySource = new long[sourceCount];
         this.window = window;
         missingTimeBySource = new long[sourceCount];
         Arrays.fill(missingTimeBySource, UNKNOWN_TIME);
@@ -44,21 +51,52 @@ final class Coverage {
     }
 
     boolean isComplete(long asOf) {
-        return missingTime == EventStatistics.NO_TIME || missingTime <= window.getCutoff(asOf);
+        return !isDamaged && isOutsideWindow(missingTime, asOf);
+    }
+
+    boolean lacksEventsOf(int source, long asOf) {
+        return !isOutsideWindow(missingTimeBySource[source], asOf);
+    }
+
+    /** Returns whether both columns have been fed the same events, given that they have the same window. */
+    boolean hasSameEvents(Coverage other) {
+        return generation == other.generation;
+    }
+
+    /** Returns whether the column may count an event twice or lack one unnoticed; see {@link BackfillLossDetector}. */
+    boolean isDamaged() {
+        return isDamaged;
+    }
+
+    void markDamaged() {
+        isDamaged = true;
+    }
+
+    long getBackfillSequence(int source) {
+        return backfillSequenceBySource[source];
+    }
+
+    void setBackfillSequence(int source, long sequence) {
+        backfillSequenceBySource[source] = sequence;
     }
 
     /** Returns the log time from which the column is complete without a backfill, or {@link Long#MAX_VALUE}. */
     long estimateCompletionTime() {
-        if (missingTime == UNKNOWN_TIME || window instanceof TimeWindow.Lifetime) {
+        if (isDamaged || missingTime == UNKNOWN_TIME || window instanceof TimeWindow.Lifetime) {
             return Long.MAX_VALUE;
         }
         long resolutionMillis = window instanceof TimeWindow.Sliding sliding ? sliding.resolutionMillis() : 1;
         return window.getBucketStart(missingTime) + resolutionMillis - 1 + window.getTypicalLengthMillis();
     }
 
-    void recordMissingTime(int source, long time) {
-        missingTimeBySource[source] = Math.min(missingTimeBySource[source], time);
+    /** Returns whether {@code time} is earlier than what {@code source} had reported. */
+    boolean recordMissingTime(int source, long time) {
+        if (time >= missingTimeBySource[source]) {
+            return false;
+        }
+        missingTimeBySource[source] = time;
         missingTime = Arrays.stream(missingTimeBySource).max().orElseThrow();
+        return true;
     }
 
     /** Returns the latest time of an event of this partition that the column lacks. */
@@ -68,21 +106,20 @@ final class Coverage {
 
     /** Returns whether the column has been fed the stored event, and so must be corrected when it changes. */
     boolean includesEvent(byte[] recordKey, long eventOffset) {
-        return eventOffset > addedOffset || Arrays.compareUnsigned(recordKey, backfilledKey) <= 0;
+        return eventOffset > addedOffset || scanPosition.hasPassed(recordKey);
     }
 
     /** Starts a backfill, unless one has run or the window has passed this partition's missing events. */
     void requestBackfill(long logTime) {
-        isBackfilling = !Arrays.equals(backfilledKey, AFTER_ALL_KEYS)
-                && (isBackfilling || ownMissingTime > window.getCutoff(logTime));
+        isBackfilling = !scanPosition.isEnd() && (isBackfilling || ownMissingTime > window.getCutoff(logTime));
     }
 
     boolean isBackfilling() {
         return isBackfilling;
     }
 
-    byte[] getBackfilledKey() {
-        return backfilledKey;
+    ScanPosition getScanPosition() {
+        return scanPosition;
     }
 
     long getAddedOffset() {
@@ -98,8 +135,8 @@ final class Coverage {
         return isBackfilling ? pendingEventCount : 0;
     }
 
-    void advanceBackfill(byte[] lastKey, long passedEventCount) {
-        backfilledKey = lastKey;
+    void advanceBackfill(ScanPosition end, long passedEventCount) {
+        scanPosition = end;
         pendingEventCount = Math.max(0, pendingEventCount - passedEventCount);
     }
 
@@ -110,7 +147,7 @@ final class Coverage {
     }
 
     void writeCheckpoint(ByteWriter metadata) {
-        metadata.writeVarLong(addedOffset).writeSignedVarLong(ownMissingTime).writeSizedBytes(backfilledKey);
+        scanPosition.write(metadata.writeVarLong(addedOffset).writeSignedVarLong(ownMissingTime));
         metadata.writeBoolean(isBackfilling).writeVarLong(pendingEventCount);
         Arrays.stream(missingTimeBySource).forEach(metadata::writeSignedVarLong);
     }
@@ -118,10 +155,14 @@ final class Coverage {
     void restoreCheckpoint(ByteReader metadata) {
         addedOffset = metadata.readVarLong();
         ownMissingTime = metadata.readSignedVarLong();
-        backfilledKey = metadata.readSizedBytes();
+        scanPosition = ScanPosition.read(metadata);
         isBackfilling = metadata.readBoolean();
         pendingEventCount = metadata.readVarLong();
         Arrays.setAll(missingTimeBySource, _ -> metadata.readSignedVarLong());
         missingTime = Arrays.stream(missingTimeBySource).max().orElseThrow();
+    }
+
+    private boolean isOutsideWindow(long time, long asOf) {
+        return time == EventStatistics.NO_TIME || time <= window.getCutoff(asOf);
     }
 }

@@ -11,6 +11,7 @@ final class Inbox {
     private final PartitionWindows windows;
     private final long[] sequenceBySource;
     private final long[] offsetBySource;
+    private final BackfillLossDetector lossDetector;
     private final DeltaBatch header = new DeltaBatch();
 
     Inbox(int partition, int partitionCount, PartitionWindows windows) {
@@ -19,6 +20,11 @@ final class Inbox {
         this.windows = windows;
         sequenceBySource = new long[partitionCount];
         offsetBySource = new long[partitionCount];
+        lossDetector = new BackfillLossDetector(partitionCount, windows);
+    }
+
+    BackfillLossDetector getLossDetector() {
+        return lossDetector;
     }
 
     long getDeliveredSequence(int source) {

@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.SchemaProgress;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
@@ -189,8 +190,8 @@ final class KeyWindows implements AutoCloseable {
         }
         if (operation.inputKind == KIND_COVERAGE) {
             int source = readSource(content);
-            columns.listCoverages()
-                    .forEach(coverage -> coverage.recordMissingTime(source, content.readSignedVarLong()));
+            markedColumns =
+                    columns.selectColumns(coverage -> coverage.recordMissingTime(source, content.readSignedVarLong()));
             return logTime;
         }
         long time = readContent(operation.inputKind, content);
@@ -203,6 +204,14 @@ final class KeyWindows implements AutoCloseable {
             columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, skipped, logTime);
         }
         return columns.getExpiryTime(time, logTime);
+    }
+
+    /** Returns the columns that the input just applied has advanced, if it is a backfill or a coverage report. */
+    List<Coverage> listAdvancedCoverages() {
+        return markedColumns.stream()
+                .mapToObj(columns::findCoverage)
+                .filter(Objects::nonNull)
+                .toList();
     }
 
     /** Checks and consumes the key and the content of a delta from another node. */
@@ -251,6 +260,9 @@ final class KeyWindows implements AutoCloseable {
     private long readContent(int kind, ByteReader content) {
         if (kind >= KIND_BACKFILL) {
             markedColumns = BitSet.valueOf(content.readSizedBytes());
+            if (markedColumns.length() > columns.getColumns().size()) {
+                throw new MalformedDataException("window input marks unknown columns " + markedColumns);
+            }
         }
         long time = requireValidTime(content.readVarLong());
         if (isCorrection(kind)) {

@@ -9,7 +9,9 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
@@ -23,6 +25,9 @@ final class PartitionWindows implements AutoCloseable {
 
     /** By stream and layout id: the latest version that has the layout. */
     private final List<List<KeyWindows>> layoutsByStream = new ArrayList<>();
+
+    /** Those of secondary keys that the batch of deltas being applied has advanced. */
+    private final Set<Coverage> advancedCoverages = new HashSet<>();
 
     private Schema schema;
 
@@ -101,6 +106,21 @@ final class PartitionWindows implements AutoCloseable {
                 .toList();
     }
 
+    List<Coverage> listSecondaryCoverages() {
+        return Arrays.stream(currentWindows)
+                .filter(key -> key.getDefinition().index() > 0)
+                .flatMap(key -> key.getColumns().listCoverages().stream())
+                .toList();
+    }
+
+    /** Records that the deltas applied since the last call were a batch of {@code source} that ends at {@code sequence}. */
+    void completeBatch(int source, long sequence) {
+        if (!advancedCoverages.isEmpty()) {
+            advancedCoverages.forEach(coverage -> coverage.setBackfillSequence(source, sequence));
+            advancedCoverages.clear();
+        }
+    }
+
     void writeCheckpoint(ByteWriter metadata) {
         statisticsByStream.forEach(statistics -> statistics.writeCheckpoint(metadata));
         listCoverages().forEach(coverage -> coverage.writeCheckpoint(metadata));
@@ -148,6 +168,10 @@ final class PartitionWindows implements AutoCloseable {
     /** Applies and records the window input from {@code start} to {@code end}, whose key has been decoded. */
     void applyInput(byte[] array, int start, int end, WindowOperation key, long logTime) {
         recordInput(array, start, end - start, replayInput(array, end, key, logTime), logTime);
+        if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
+                && windows[key.windowsIndex].getDefinition().index() > 0) {
+            advancedCoverages.addAll(windows[key.windowsIndex].listAdvancedCoverages());
+        }
     }
 
     /** Applies the window input that ends at {@code end} without recording it, and returns its expiry time. */

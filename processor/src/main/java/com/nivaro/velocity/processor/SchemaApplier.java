@@ -5,7 +5,6 @@ import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.SchemaSource;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -43,6 +42,9 @@ final class SchemaApplier {
                 for (Coverage coverage : key.getColumns().listCoverages()) {
                     if (!existing.contains(coverage)) {
                         coverage.recordAddition(progress.getOffset(), windows.getStatistics(stream.id()));
+                        if (key.getDefinition().index() > 0) {
+                            components.inbox().getLossDetector().checkAddedColumn(coverage);
+                        }
                     }
                     if (schema.getSource().backfills()) {
                         coverage.requestBackfill(progress.getLogTime());
@@ -56,9 +58,9 @@ final class SchemaApplier {
     /** Applies a {@link CommandType#BACKFILL}. Each column takes only the events that it lacks, so a repeat does nothing. */
     void applyBackfill(ByteReader command, EventAggregator aggregator) {
         StreamDefinition stream = windows.getSchema().getStreams().get(command.readVarInt());
-        byte[] previousKey = command.readSizedBytes();
+        ScanPosition start = ScanPosition.read(command);
         Predicate<Coverage> continuesHere = coverage ->
-                coverage.isBackfilling() && Arrays.compareUnsigned(coverage.getBackfilledKey(), previousKey) >= 0;
+                coverage.isBackfilling() && coverage.getScanPosition().compareTo(start) >= 0;
         FieldValues values = new FieldValues(stream.fields());
         long logTime = progress.getLogTime();
         while (command.readBoolean()) {
@@ -72,16 +74,15 @@ final class SchemaApplier {
                             && !coverage.includesEvent(recordKey, event.offset())
                             && event.time() > coverage.getCutoff(logTime));
         }
-        byte[] lastKey = command.readSizedBytes();
+        ScanPosition end = ScanPosition.read(command);
         long passedEventCount = command.readVarLong();
-        boolean isLast = Arrays.equals(lastKey, Coverage.AFTER_ALL_KEYS);
         for (KeyWindows key : windows.listWindows(stream.id())) {
             List<Coverage> advancing = key.getColumns().listCoverages().stream()
                     .filter(continuesHere)
-                    .filter(coverage -> Arrays.compareUnsigned(coverage.getBackfilledKey(), lastKey) < 0)
+                    .filter(coverage -> coverage.getScanPosition().compareTo(end) < 0)
                     .toList();
-            advancing.forEach(coverage -> coverage.advanceBackfill(lastKey, passedEventCount));
-            if (isLast && !advancing.isEmpty()) {
+            advancing.forEach(coverage -> coverage.advanceBackfill(end, passedEventCount));
+            if (end.isEnd() && !advancing.isEmpty()) {
                 advancing.forEach(coverage -> coverage.completeBackfill(logTime, findDeletedTime(stream)));
                 announceCoverage(key);
             }
