@@ -5,13 +5,17 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.UnroutedRequest;
 import com.nivaro.velocity.protocol.VelocityException;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** One call of the public API: what its requests share, and how they are built. */
 record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
     <T> CompletableFuture<T> submitWrite(FrameType type, int partition, ByteWriter body, Request.Decoder<T> decoder) {
-        return submitter.submit(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
+        return cluster.hasClearValue(type, body)
+                ? submitUnrouted(type, partition, body, NodeAddress.NO_NODE, decoder)
+                : submitter.submit(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
     }
 
     /** Sends {@code query} after the freshness bounds that every read starts with. */
@@ -25,9 +29,28 @@ record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
         ByteWriter body = new ByteWriter(query.getSize() + 48).writeVarLong(options.maxStalenessMillis());
         boolean hasMinPosition = writeMinPositions(body, partition, secondaryKey, options);
         body.writeBytes(query.getArray(), 0, query.getSize());
+        if (cluster.hasClearValue(type, body)) {
+            // The partition is unknown, so the minimum positions of all are sent.
+            body.clear();
+            writeMinPositions(body.writeVarLong(options.maxStalenessMillis()), partition, true, options);
+            body.writeBytes(query.getArray(), 0, query.getSize());
+            return submitUnrouted(type, partition, body, options.pinnedNodeId(), decoder);
+        }
+        int readClass = PartitionRoute.getReadClass(options.maxStalenessMillis() > 0, hasMinPosition, secondaryKey);
+        return submitEncodedRead(type, partition, body, readClass, options.pinnedNodeId(), decoder);
+    }
+
+    /** Sends a read whose {@code body} starts with its freshness bounds. */
+    <T> CompletableFuture<T> submitEncodedRead(
+            FrameType type,
+            int partition,
+            ByteWriter body,
+            int readClass,
+            int pinnedNodeId,
+            Request.Decoder<T> decoder) {
         Request<T> request = new Request<>(Request.Kind.READ, type, partition, body, deadlineNanos, decoder);
-        request.readClass = PartitionRoute.getReadClass(options.maxStalenessMillis() > 0, hasMinPosition, secondaryKey);
-        request.pinnedNodeId = options.pinnedNodeId();
+        request.readClass = readClass;
+        request.pinnedNodeId = pinnedNodeId;
         if (request.pinnedNodeId != NodeAddress.NO_NODE && !hasReplica(request.pinnedNodeId, partition)) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
@@ -48,6 +71,25 @@ record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
 
     boolean hasReplica(int nodeId, int partition) {
         return cluster.getLayout().hasReplica(partition, nodeId);
+    }
+
+    /** {@code affinity} is the partition of the clear key, which is neither sent nor where the key is stored. */
+    private <T> CompletableFuture<T> submitUnrouted(
+            FrameType type, int affinity, ByteWriter body, int pinnedNodeId, Request.Decoder<T> decoder) {
+        Request<T> request = new Request<>(
+                Request.Kind.UNROUTED,
+                type,
+                pinnedNodeId == NodeAddress.NO_NODE ? UnroutedRequest.ANY_REPLICA : UnroutedRequest.LOCAL_REPLICA,
+                body,
+                deadlineNanos,
+                (answer, unusedPartition, routerNodeId) -> {
+                    int partition = Objects.checkIndex(
+                            answer.readVarInt(), cluster.getLayout().getPartitionCount());
+                    return decoder.decodeAnswer(answer, partition, answer.readVarInt());
+                });
+        request.affinity = affinity;
+        request.pinnedNodeId = pinnedNodeId;
+        return submitter.submit(request);
     }
 
     /** Only a secondary key depends on partitions other than its own. Returns whether any position was written. */

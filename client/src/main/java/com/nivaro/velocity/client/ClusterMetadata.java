@@ -1,13 +1,17 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.HashKey;
+import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.StreamHashing;
+import com.nivaro.velocity.protocol.UnroutedRequest;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.Welcome;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,9 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class ClusterMetadata {
     private volatile ClusterLayout layout;
     private volatile SchemaDescriptor schema;
+
+    /** Changes before {@link #streams}, and {@link #schema} after it, so it covers every encoded request. */
+    private volatile SchemaDescriptor encodingSchema;
+
     private volatile Map<String, StreamCodec> streams = Map.of();
 
     private final Map<String, ValueHasher> hashersByStream = new ConcurrentHashMap<>();
+
+    /** Stays false in a client that has the hash keys, whose requests then need no examination. */
+    private volatile boolean encodesClearValues;
 
     /** By partition; null without read-your-writes. */
     private final @Nullable AtomicLongArray writtenOffsets;
@@ -30,6 +41,7 @@ final class ClusterMetadata {
     ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, boolean readYourWrites) {
         this.layout = layout;
         this.schema = schema;
+        encodingSchema = schema;
         writtenOffsets = readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null;
         updateStreams(schema);
     }
@@ -43,6 +55,7 @@ final class ClusterMetadata {
     }
 
     private void updateStreams(SchemaDescriptor newSchema) {
+        encodingSchema = newSchema;
         Map<String, StreamCodec> codecs = new LinkedHashMap<>(streams);
         for (SchemaDescriptor.Stream stream : newSchema.streams()) {
             codecs.computeIfAbsent(stream.name(), name -> new StreamCodec(codecs.size(), stream, getHasher(name)))
@@ -78,13 +91,29 @@ final class ClusterMetadata {
         return stream;
     }
 
-    /** Adopts the keys of a compatible node. There are more of them after the credential has gained a role. */
-    void addHashKeys(List<HashKey> keys) {
-        keys.forEach(key -> getHasher(key.stream()).setKey(key));
+    /** Adopts what a compatible node with {@code schemaVersion} says about hashes. Call it before {@link #updateSchema}. */
+    void updateHashings(List<StreamHashing> hashings, long schemaVersion) {
+        hashings.forEach(
+                hashing -> getHasher(hashing.stream()).updateHashing(hashing, schemaVersion >= schema.version()));
     }
 
-    private ValueHasher getHasher(String streamName) {
-        return hashersByStream.computeIfAbsent(streamName, ValueHasher::new);
+    ValueHasher getHasher(String streamName) {
+        return hashersByStream.computeIfAbsent(
+                streamName, name -> new ValueHasher(name, () -> encodesClearValues = true));
+    }
+
+    /** Returns whether a request's body has a sensitive value that only a node can hash. */
+    boolean hasClearValue(FrameType type, ByteWriter body) {
+        if (!encodesClearValues || !UnroutedRequest.canHoldSensitiveValues(type)) {
+            return false;
+        }
+        List<String> clearValues = new ArrayList<>(1);
+        new UnroutedRequest(
+                type, new ByteReader(body.getArray(), 0, body.getSize()), encodingSchema, (stream, value) -> {
+                    clearValues.add(value);
+                    return value;
+                });
+        return !clearValues.isEmpty();
     }
 
     /** Writes a validated key and returns its partition. */

@@ -3,12 +3,12 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.StreamHashing;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.Welcome;
 import io.netty.channel.EventLoop;
@@ -112,6 +112,24 @@ final class ConnectionPool {
         return index == Request.NONE ? null : getRoute(partition).getConnections()[index];
     }
 
+    /** Returns the connections that may route an unrouted request: one in each zone, this client's zone first. */
+    Connection[] chooseRouters(Request<?> request) {
+        if (request.pinnedNodeId != NodeAddress.NO_NODE) {
+            Connection pinned = findShardConnection(request.pinnedNodeId, request.affinity);
+            return pinned == null ? new Connection[0] : new Connection[] {pinned};
+        }
+        int partitionCount = routes.length - 1;
+        Connection[] routers = new Connection[ClusterLayout.ZONE_COUNT];
+        for (int zoneOffset = 0; zoneOffset < routers.length; zoneOffset++) {
+            int step = 0;
+            do {
+                routers[zoneOffset] =
+                        routes[(request.affinity + step) % partitionCount].getReplicaAfterLocal(zoneOffset);
+            } while (!routers[zoneOffset].isResponsive() && ++step < partitionCount);
+        }
+        return routers;
+    }
+
     /** Returns whether the map routes {@code partition} to {@code connection}, with no move that explains a refusal. */
     boolean isSettledReplica(int partition, Connection connection) {
         return connection.equals(findReplicaConnection(partition, connection.getNodeId()))
@@ -132,7 +150,7 @@ final class ConnectionPool {
         long version = frame.readVarLong();
         if (version > cluster.getSchema().version()) {
             SchemaDescriptor schema = SchemaDescriptor.read(frame);
-            cluster.addHashKeys(frame.readList(HashKey::read));
+            cluster.updateHashings(StreamHashing.readAll(frame), version);
             cluster.updateSchema(schema);
         }
         return version;
@@ -186,7 +204,7 @@ final class ConnectionPool {
             return false;
         }
         cluster.requireCompatible(welcome, node.id());
-        cluster.addHashKeys(welcome.hashKeys());
+        cluster.updateHashings(welcome.hashings(), welcome.schema().version());
         cluster.updateSchema(welcome.schema());
         if (welcome.shardCount() != getConnections(node.id()).size()) {
             reconnectNode(cluster.getLayout(), node.id(), connection.getAddress(), welcome.shardCount());
@@ -230,7 +248,7 @@ final class ConnectionPool {
     private void connectCluster(InetSocketAddress seedAddress, Welcome welcome) {
         ClusterLayout layout = welcome.layout();
         ClusterMetadata cluster = new ClusterMetadata(layout, welcome.schema(), options.readYourWrites());
-        cluster.addHashKeys(welcome.hashKeys());
+        cluster.updateHashings(welcome.hashings(), welcome.schema().version());
         List<String> zones = layout.getZones();
         String zone = options.zone();
         if (zone == null || !zones.contains(zone)) {

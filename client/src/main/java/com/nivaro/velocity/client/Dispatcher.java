@@ -18,6 +18,7 @@ final class Dispatcher {
     private static final long MILLISECOND = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long MIN_MARGIN_NANOS = 3 * MILLISECOND;
     private static final long MAX_MARGIN_NANOS = 100 * MILLISECOND;
+    private static final long ROUTER_HEDGE_DELAY_NANOS = 500 * MILLISECOND;
     private static final Backoff RETRY_BACKOFF = new Backoff(2, 100);
     private static final Backoff OVERLOAD_BACKOFF = new Backoff(20, 500);
     private static final Backoff HEDGE_BACKOFF = new Backoff(8, 200);
@@ -110,7 +111,8 @@ final class Dispatcher {
     void onUnresponsive(Connection connection) {
         long nowNanos = System.nanoTime();
         table.forEach(request -> {
-            if (request.kind == Request.Kind.WRITE && request.findPendingIndex(connection) != Request.NONE) {
+            if ((request.kind == Request.Kind.WRITE || request.kind == Request.Kind.UNROUTED)
+                    && request.findPendingIndex(connection) != Request.NONE) {
                 dispatch(request, nowNanos);
             }
         });
@@ -157,6 +159,8 @@ final class Dispatcher {
             schedule(request, request.deadlineNanos);
         } else if (request.kind == Request.Kind.OPERATOR) {
             dispatchOperatorRequest(request, nowNanos);
+        } else if (request.kind == Request.Kind.UNROUTED) {
+            dispatchUnrouted(request, nowNanos);
         } else {
             PartitionRoute route = pool.getRoute(request.partition);
             request.setCandidates(route.getConnections());
@@ -208,6 +212,39 @@ final class Dispatcher {
                 request.pendingMask == ALL_REPLICAS_MASK
                         ? request.deadlineNanos
                         : nowNanos + PartitionRoute.getHedgeDelayNanos(request.readClass));
+    }
+
+    /** A node retries for as long as it is given, so a further one is tried only in case the first is cut off. */
+    private void dispatchUnrouted(Request<?> request, long nowNanos) {
+        if (request.pendingMask == 0) {
+            request.setCandidates(pool.chooseRouters(request));
+            if (request.candidates.length == 0) {
+                failRequest(
+                        request,
+                        new VelocityException(
+                                ErrorCode.INVALID_INPUT,
+                                "pinnedNodeId=%s is not in the cluster".formatted(request.pinnedNodeId)));
+                return;
+            }
+            if (request.lastRefusal != null && request.nodeDeadlineNanos - nowNanos < MAX_MARGIN_NANOS) {
+                // An attempt that is too short to be refused would turn a known outcome into an unknown one.
+                failRequest(request, request.lastRefusal);
+                return;
+            }
+        }
+        for (int step = 0; step < request.candidates.length; step++) {
+            int index = (request.retryCount + step) % request.candidates.length;
+            if (!request.isPendingAt(index) && request.candidates[index].isResponsive()) {
+                sendAttempt(request, index, nowNanos);
+                break;
+            }
+        }
+        schedule(
+                request,
+                nowNanos
+                        + (request.pendingMask == 0
+                                ? RETRY_BACKOFF.computeDelayNanos(request.retryCount++)
+                                : ROUTER_HEDGE_DELAY_NANOS));
     }
 
     private void dispatchOperatorRequest(Request<?> request, long nowNanos) {
@@ -296,11 +333,11 @@ final class Dispatcher {
         boolean discovery = request.kind == Request.Kind.DISCOVERY;
         StringBuilder message = new StringBuilder("no answer before the timeout from ");
         message.append(
-                discovery
-                        ? "any server"
-                        : request.kind == Request.Kind.OPERATOR
-                                ? "node " + request.pinnedNodeId
-                                : "partition " + request.partition);
+                switch (request.kind) {
+                    case DISCOVERY, UNROUTED -> "any server";
+                    case OPERATOR -> "node " + request.pinnedNodeId;
+                    case WRITE, READ -> "partition " + request.partition;
+                });
         for (Connection connection :
                 discovery ? pool.getConnections(NodeAddress.NO_NODE) : Arrays.asList(request.candidates)) {
             if (!connection.isReady()) {

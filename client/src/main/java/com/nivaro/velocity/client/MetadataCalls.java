@@ -32,7 +32,7 @@ final class MetadataCalls {
     private static VelocityException describeMissingLeader(Call call, VelocityException cause) {
         return new VelocityException(
                 ErrorCode.NO_QUORUM,
-                "no leader of the metadata group on nodes %s confirmed the command, which is safe to repeat: %s"
+                "no leader of the metadata group on nodes %s accepted the command, which has had no effect: %s"
                         .formatted(
                                 call.cluster().getLayout().getReplicas(METADATA_PARTITION).stream()
                                         .map(NodeAddress::id)

@@ -58,7 +58,38 @@ final class OperatorCalls {
                         type, nodeId, partition, Request.NONE, (answer, answerPartition, answerNodeId) -> true));
             }
         }
-        return CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new));
+        // A checkpoint changes nothing that a caller can observe.
+        return type == FrameType.CHECKPOINT
+                ? CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+                : requireAllParts(answers);
+    }
+
+    /** Waits for a command that consists of several requests. It fails with "no effect" only if none of them had one. */
+    static CompletableFuture<Void> requireAllParts(List<? extends CompletableFuture<?>> parts) {
+        return CompletableFuture.allOf(parts.toArray(CompletableFuture<?>[]::new))
+                .exceptionally(firstFailure -> {
+                    List<VelocityException> refusals = new ArrayList<>();
+                    for (CompletableFuture<?> part : parts) {
+                        try {
+                            Futures.getResult(part);
+                        } catch (VelocityException refusal) {
+                            refusals.add(refusal);
+                        }
+                    }
+                    if (refusals.size() == parts.size()) {
+                        throw refusals.stream()
+                                .filter(VelocityException::isOutcomeUnknown)
+                                .findFirst()
+                                .orElse(refusals.get(0));
+                    }
+                    throw new VelocityException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "the command has taken effect in at least %s of %s partitions; repeat it: %s"
+                                    .formatted(
+                                            parts.size() - refusals.size(),
+                                            parts.size(),
+                                            refusals.get(0).getMessage()));
+                });
     }
 
     /** Asks shard 0 first, because the node's shard count is certain only once it has answered. */

@@ -70,6 +70,11 @@ final class PartitionRoute {
         }
     }
 
+    /** Returns the replica whose zone is {@code zoneOffset} after the client's. */
+    Connection getReplicaAfterLocal(int zoneOffset) {
+        return connections[(localIndex + zoneOffset) % REPLICA_COUNT];
+    }
+
     int findIndex(int nodeId) {
         for (int index = 0; index < connections.length; index++) {
             if (connections[index].getNodeId() == nodeId) {

@@ -28,6 +28,8 @@ final class Request<T> extends CompletableFuture<T> {
         READ,
         /** Goes to {@code pinnedNodeId}, and fails if that node is unreachable. */
         OPERATOR,
+        /** Has a clear sensitive value, so it goes to any node, or to {@code pinnedNodeId}, which hashes and routes it. */
+        UNROUTED,
         /** Is never sent; completes when the first node has described the cluster. */
         DISCOVERY
     }
@@ -50,6 +52,9 @@ final class Request<T> extends CompletableFuture<T> {
 
     /** See {@link PartitionRoute#getReadClass}. */
     int readClass;
+
+    /** Chooses the node that routes an unrouted request. It follows from the key, whose requests so stay in order. */
+    int affinity;
 
     long id;
 
@@ -121,9 +126,17 @@ final class Request<T> extends CompletableFuture<T> {
         return lastRefusal != null && lastRefusal.getCode() == code;
     }
 
-    /** A binding alone decides nothing, so only an append or a decision can have an unknown outcome. */
     boolean isOutcomeUnknown() {
-        return (type == FrameType.APPEND || type == FrameType.DECIDE) && (possiblyLogged || pendingMask != 0);
+        return (possiblyLogged || pendingMask != 0) && hasEffect();
+    }
+
+    /** A binding alone decides nothing, and the first byte of a metadata command says whether it is a dry run. */
+    private boolean hasEffect() {
+        return switch (type) {
+            case APPEND, DECIDE, ACCEPT_RESTORE, ACCEPT_DATA_LOSS -> true;
+            case METADATA_COMMAND -> body.getArray()[0] == 0;
+            default -> false;
+        };
     }
 
     /** Returns the error to report when {@code cause} ends this request. */
@@ -131,7 +144,10 @@ final class Request<T> extends CompletableFuture<T> {
         if (isOutcomeUnknown() && cause.getCode() != ErrorCode.IDENTITY_CONFLICT) {
             return new VelocityException(
                     ErrorCode.OUTCOME_UNKNOWN,
-                    "the write may have taken effect; retry it with the same identity: " + cause.getMessage());
+                    (type.isForwardable()
+                                    ? "the write may have taken effect; retry it with the same identity: "
+                                    : "the command may have taken effect, or may still; it is safe to repeat: ")
+                            + cause.getMessage());
         }
         return switch (cause.getCode()) {
             case NOT_OWNER, WRONG_SHARD, OUTCOME_UNKNOWN ->

@@ -3,8 +3,11 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.protocol.HashAlgorithm;
 import com.nivaro.velocity.protocol.HashKey;
-import org.junit.jupiter.api.Test;
+import com.nivaro.velocity.protocol.StreamHashing;
+import java.util.HexFormat;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -32,16 +35,38 @@ class ValueHasherTest {
                 .isEqualTo(expectedHash);
     }
 
-    /** Stored data depends on this value: the SipHash of the bytes 42 41 11 11 11 11 11 11 11. */
-    @Test
-    void hashesTheTextEncodingAndAcceptsPrintedHashes() {
-        ValueHasher hasher = new ValueHasher("s");
+    /** The examples of RFC 4493, section 4. */
+    @ParameterizedTest
+    @CsvSource({
+        "0, bb1d6929e95937287fa37d129b756746",
+        "16, 070a16b46b4d4144f79bdd9dd04a287c",
+        "40, dfa66747de9ae63030ca32611497c827",
+        "64, 51f0bebf7e3b9d92fc49741779363cfe"
+    })
+    void computesAesCmac(int length, String expectedHash) {
+        byte[] input = HexFormat.of()
+                .parseHex("6bc1bee22e409f96e93d7e117393172aae2d8a571e03ac9c9eb76fac45af8e51"
+                        + "30c81c46a35ce411e5fbc1191a0a52eff69f2445df4f9b17ad2b417be66c3710");
+        AesCmac mac = new AesCmac(new HashKey("s", 0xa6d2ae2816157e2bL, 0x3c4fcf098815f7abL));
+        assertThat(mac.computeHash(input, length).toString().replace("-", "")).isEqualTo(expectedHash);
+    }
+
+    /** Stored data depends on these values: {@code openssl mac} of the bytes 42 41 11 11 11 11 11 11 11. */
+    @ParameterizedTest
+    @CsvSource({
+        "SIPHASH, hash:57a38db8-9dad-9f56-3f26-7d5056fba645",
+        "AES_CMAC, hash:0000002a:9b9c89a9-3e56-4998-b9bd-04af37a1d8bc"
+    })
+    void hashesTheTextEncodingAndAcceptsPrintedHashes(HashAlgorithm algorithm, String expectedHash) {
+        ValueHasher hasher = new ValueHasher("s", () -> {});
         assertThatThrownBy(() -> hasher.computeHash("card", "1")).hasMessageContaining("no role on stream 's'");
-        hasher.setKey(KEY);
+        hasher.updateHashing(new StreamHashing("s", algorithm, 42, KEY, List.of()), true);
         String hash = hasher.computeHash("card", "4111111111111111");
-        assertThat(hash.replace("-", "")).isEqualTo("57a38db89dad9f563f267d5056fba645");
-        assertThat(hasher.computeHash("card", ValueHasher.formatHash(hash))).isEqualTo(hash);
+        assertThat(hasher.printHash(hash)).isEqualTo(expectedHash);
+        assertThat(hasher.computeHash("card", expectedHash)).isEqualTo(hash);
         assertThat(hasher.computeHash("card", hash)).isNotEqualTo(hash);
+        assertThatThrownBy(() -> hasher.computeHash("card", "hash:0000002b:" + hash))
+                .hasMessageContaining("another stream or cluster");
         assertThatThrownBy(() -> hasher.computeHash("card", "hash:4111")).hasMessageNotContaining("4111");
         assertThatThrownBy(() -> hasher.computeHash("card", "4".repeat(257))).hasMessageContaining("1 to 256");
     }

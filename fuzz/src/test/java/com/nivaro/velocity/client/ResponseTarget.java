@@ -8,10 +8,12 @@ import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.HashAlgorithm;
 import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.StreamHashing;
 import com.nivaro.velocity.protocol.Welcome;
 import java.time.Duration;
 import java.util.List;
@@ -66,7 +68,8 @@ public final class ResponseTarget implements FuzzTarget {
                         Inputs.LAYOUT,
                         Inputs.SCHEMA.getDescriptor(),
                         List.of(new PartitionOwner(0, 1, 1)),
-                        List.of(new HashKey("s", 1, 2)))
+                        List.of(new StreamHashing(
+                                "s", HashAlgorithm.SIPHASH, 3, new HashKey("s", 1, 2), List.of(List.of(1)))))
                 .write(welcome);
         return List.of(
                 encodeBytes(0, 1, 2, 3, 1, 1, 1, 2, 1, 4, 1, 6).toByteArray(),

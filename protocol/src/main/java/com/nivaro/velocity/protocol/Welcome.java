@@ -6,7 +6,7 @@ import java.util.List;
  * A node's answer to a client's {@link Hello}.
  *
  * @param owners the known owners of the partitions on the connection's shard
- * @param hashKeys for the streams on which the client has a role; empty if the cluster has no secret
+ * @param hashings one for each stream; empty if the cluster has no secret
  */
 public record Welcome(
         int nodeId,
@@ -14,7 +14,7 @@ public record Welcome(
         ClusterLayout layout,
         SchemaDescriptor schema,
         List<PartitionOwner> owners,
-        List<HashKey> hashKeys) {
+        List<StreamHashing> hashings) {
     public static Welcome read(ByteReader reader) {
         return new Welcome(
                 reader.readVarInt(),
@@ -22,13 +22,13 @@ public record Welcome(
                 ClusterLayout.read(reader),
                 SchemaDescriptor.read(reader),
                 reader.readList(PartitionOwner::read),
-                reader.readList(HashKey::read));
+                StreamHashing.readAll(reader));
     }
 
     public void write(ByteWriter writer) {
         writer.writeVarLong(nodeId).writeVarLong(shardCount);
         layout.write(writer);
         schema.write(writer);
-        writer.writeList(owners, PartitionOwner::write).writeList(hashKeys, HashKey::write);
+        StreamHashing.writeAll(writer.writeList(owners, PartitionOwner::write), hashings);
     }
 }

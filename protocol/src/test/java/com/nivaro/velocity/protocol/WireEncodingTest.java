@@ -77,15 +77,29 @@ class WireEncodingTest {
                 new ClusterLayout(new UUID(1, 2), 18, ClusterLayoutTest.createNodes(3)),
                 schema,
                 List.of(new PartitionOwner(4, 2, 9)),
-                List.of(new HashKey("transactions", 1, -2)));
+                List.of(new StreamHashing(
+                        "transactions",
+                        HashAlgorithm.AES_CMAC,
+                        7,
+                        new HashKey("transactions", 1, -2),
+                        List.of(List.of(0)))));
         ByteWriter writer = new ByteWriter();
         welcome.write(writer);
         assertThat(Welcome.read(new ByteReader(writer.toByteArray())))
                 .usingRecursiveComparison()
                 .isEqualTo(welcome);
+        ByteWriter withoutHashings = new ByteWriter();
+        new Welcome(2, 6, welcome.layout(), schema, welcome.owners(), List.of()).write(withoutHashings);
+        int releasedFrameLength = withoutHashings.getSize() - 1;
         for (int length = 0; length < writer.getSize(); length++) {
             ByteReader truncated = new ByteReader(writer.getArray(), 0, length);
-            assertThatThrownBy(() -> Welcome.read(truncated)).isInstanceOf(MalformedDataException.class);
+            if (length == releasedFrameLength) {
+                assertThat(Welcome.read(truncated).hashings())
+                        .as("what a client of 0.1.0 reads has no AES-CMAC key")
+                        .isEmpty();
+            } else {
+                assertThatThrownBy(() -> Welcome.read(truncated)).isInstanceOf(MalformedDataException.class);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.protocol.HashAlgorithm;
 import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.LittleEndian;
 import java.nio.charset.StandardCharsets;
@@ -30,8 +31,17 @@ public final class ClusterSecret {
         return Credential.fromBytes(deriveBytes("node credential"));
     }
 
-    public HashKey deriveHashKey(String streamName) {
-        byte[] bytes = deriveBytes("hash key of stream " + streamName);
+    /** Returns the value that is printed with each hash of a stream. */
+    public int deriveHashTag(String streamName) {
+        return LittleEndian.getInt(deriveBytes("hash tag of stream " + streamName), 0);
+    }
+
+    public HashKey deriveHashKey(String streamName, HashAlgorithm algorithm) {
+        byte[] bytes = deriveBytes(
+                switch (algorithm) {
+                    case SIPHASH -> "hash key of stream " + streamName;
+                    case AES_CMAC -> "AES-CMAC key of stream " + streamName;
+                });
         return new HashKey(streamName, LittleEndian.getLong(bytes, 0), LittleEndian.getLong(bytes, Long.BYTES));
     }
 

@@ -1,13 +1,13 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.HashKey;
 import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.StreamHashing;
 import com.nivaro.velocity.protocol.Welcome;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.security.Caller;
@@ -34,19 +34,20 @@ final class ClientConnections {
     private final NetworkContext context;
     private final Set<ClientConnection> connections = new HashSet<>();
     private final List<ClientConnection> dirtyConnections = new ArrayList<>();
+
     private ClusterLayout layout;
-    private SchemaDescriptor schema;
+    private Schema schema;
     private long bufferBytes;
 
     ClientConnections(NetworkContext context) {
         this.context = context;
         layout = context.getLayout();
-        schema = context.view().getSchema().getDescriptor();
+        schema = context.view().getSchema();
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
     ClientConnection addConnection(Channel channel, FrameBuffer frames, Shard shard, Caller caller) {
-        FrameAuthorizer authorizer = new FrameAuthorizer(context.security(), caller, schema);
+        FrameAuthorizer authorizer = new FrameAuthorizer(context.security(), caller, schema.getDescriptor());
         ClientConnection connection = new ClientConnection(channel, frames, shard, this, authorizer);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> {
@@ -60,9 +61,9 @@ final class ClientConnections {
                         config.nodeId(),
                         config.shardCount(),
                         layout,
-                        schema,
+                        schema.getDescriptor(),
                         shard.getOwners(),
-                        context.security().deriveHashKeys(caller, schema))
+                        context.security().describeHashings(caller, schema))
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
         return connection;
@@ -115,19 +116,19 @@ final class ClientConnections {
     }
 
     /** A new stream brings roles and hash keys, which differ between callers. */
-    void announceSchema(SchemaDescriptor newSchema) {
-        if (newSchema.version() <= schema.version()) {
+    void announceSchema(Schema newSchema) {
+        if (newSchema.getVersion() <= schema.getVersion()) {
             return;
         }
         schema = newSchema;
         for (ClientConnection connection : connections) {
             Caller caller = connection.getCaller();
-            connection.setAuthorizer(new FrameAuthorizer(context.security(), caller, schema));
+            connection.setAuthorizer(new FrameAuthorizer(context.security(), caller, schema.getDescriptor()));
             ByteWriter writer = connection.getResponseBuffer();
             int prefixOffset = FrameType.SCHEMA_CHANGED.beginFrame(writer);
-            schema.write(writer.writeVarLong(schema.version()));
-            writer.writeList(context.security().deriveHashKeys(caller, schema), HashKey::write)
-                    .endLengthPrefix(prefixOffset);
+            schema.getDescriptor().write(writer.writeVarLong(schema.getVersion()));
+            StreamHashing.writeAll(writer, context.security().describeHashings(caller, schema));
+            writer.endLengthPrefix(prefixOffset);
         }
     }
 

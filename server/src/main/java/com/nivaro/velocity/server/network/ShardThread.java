@@ -244,7 +244,7 @@ public final class ShardThread implements ShardHost {
 
     @Override
     public void onSchemaChanged(Schema schema) {
-        clients.announceSchema(schema.getDescriptor());
+        clients.announceSchema(schema);
     }
 
     @Override

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.security;
 
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.HashKey;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.StreamHashing;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.ClusterSecret;
 import com.nivaro.velocity.server.config.SecurityConfig;
@@ -75,14 +75,13 @@ public final class NodeSecurity implements AutoCloseable {
         return new Caller(principal, hash, address);
     }
 
-    /** Returns the keys with which {@code caller} hashes the sensitive values of the streams that it has a role on. */
-    public List<HashKey> deriveHashKeys(Caller caller, SchemaDescriptor schema) {
-        return clusterSecret == null
+    /** Describes the hashes of each stream, with its key only if {@code caller} has the grant {@code hash_key}. */
+    public List<StreamHashing> describeHashings(Caller caller, Schema schema) {
+        ClusterSecret secret = clusterSecret;
+        return secret == null
                 ? List.of()
-                : schema.streams().stream()
-                        .map(SchemaDescriptor.Stream::name)
-                        .filter(stream -> caller.principal().getRoleMask(stream) != 0)
-                        .map(clusterSecret::deriveHashKey)
+                : schema.getStreams().stream()
+                        .map(stream -> StreamHashings.describeHashing(stream, secret, caller.principal()))
                         .toList();
     }
 
