@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.BackupTicket;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -18,13 +19,16 @@ import java.util.stream.IntStream;
 final class BackupCalls {
     private BackupCalls() {}
 
-    /** Returns the sum of the sizes that the replicas report. */
+    /** Returns the sum of the sizes that the replicas report. Skips the partitions with {@code NO_NODE}. */
     static CompletableFuture<Long> runStep(
             Call call, BackupTicket ticket, BackupStep step, List<Integer> nodeIdByPartition) {
         ByteWriter body = ticket.write(new ByteWriter()).writeByte(step.getCode());
         List<CompletableFuture<Long>> answers = new ArrayList<>();
         for (int partition = 0; partition < nodeIdByPartition.size(); partition++) {
             int nodeId = nodeIdByPartition.get(partition);
+            if (nodeId == NodeAddress.NO_NODE) {
+                continue;
+            }
             if (partition >= call.cluster().getLayout().getPartitionCount() || !call.hasReplica(nodeId, partition)) {
                 return CompletableFuture.failedFuture(new VelocityException(
                         ErrorCode.INVALID_INPUT,
@@ -42,6 +46,27 @@ final class BackupCalls {
         }
         return Futures.whenAllDone(
                 answers, () -> answers.stream().mapToLong(Futures::getResult).sum());
+    }
+
+    /** Returns the lowest time of a current read of each partition. An outcome can be looked up in any partition. */
+    static CompletableFuture<Instant> readClusterTime(Call call) {
+        ByteWriter query = new ByteWriter();
+        FieldCodec.writeKey(query, "the idempotency key", "any");
+        List<CompletableFuture<Long>> reads = IntStream.range(
+                        0, call.cluster().getLayout().getPartitionCount())
+                .mapToObj(partition -> call.submitRead(
+                        FrameType.READ_OUTCOME,
+                        partition,
+                        false,
+                        query,
+                        ReadOptions.DEFAULTS,
+                        (answer, answerPartition, nodeId) ->
+                                ReadHeader.read(answer, answerPartition).asOf()))
+                .toList();
+        return Futures.whenAllDone(
+                reads,
+                () -> Instant.ofEpochMilli(
+                        reads.stream().mapToLong(Futures::getResult).min().orElseThrow()));
     }
 
     static CompletableFuture<Optional<Instant>> acceptRestore(Call call) {

@@ -209,6 +209,11 @@ public final class VelocityClient implements AutoCloseable {
         return waitFor(this::acceptRestoreAsync);
     }
 
+    /** Returns the time of the cluster, which does not depend on the clock of this machine. */
+    public CompletableFuture<Instant> readClusterTimeAsync(Duration timeout) {
+        return startCall(timeout, BackupCalls::readClusterTime);
+    }
+
     /** Runs one step of {@code velocity backup} on one replica of each partition, and returns their retained bytes. */
     public CompletableFuture<Long> runBackupStepAsync(
             BackupTicket ticket, BackupStep step, List<Integer> nodeIdByPartition, Duration timeout) {

@@ -115,7 +115,9 @@ public final class BackupCommand implements Callable<Integer> {
         return isIntact ? ExitCode.OK : ExitCode.SOFTWARE;
     }
 
-    @Command(name = "prune", description = "Delete all but the newest N backups, and the files of interrupted ones.")
+    @Command(
+            name = "prune",
+            description = "Verify the newest N backups, and delete the older and the interrupted ones.")
     void pruneBackups(
             @Mixin TargetOptions options, @Option(names = "--keep", paramLabel = "N", required = true) int keptCount)
             throws IOException {
@@ -123,6 +125,9 @@ public final class BackupCommand implements Callable<Integer> {
         ObjectNode result =
                 JsonNodeFactory.instance.objectNode().put("status", "pruned").put("freed_bytes", pruning.freedBytes());
         pruning.deletedIds().forEach(result.putArray("deleted_ids")::add);
+        if (!pruning.problems().isEmpty()) {
+            pruning.problems().forEach(result.putArray("problems")::add);
+        }
         options.printResult(result);
     }
 

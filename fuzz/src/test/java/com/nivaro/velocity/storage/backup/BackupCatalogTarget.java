@@ -15,7 +15,8 @@ public final class BackupCatalogTarget implements FuzzTarget {
     public List<byte[]> createSeeds() {
         List<BackupFile> files =
                 List.of(new BackupFile("manifest", 90, 1, 2), new BackupFile("records/7.sst", 9, 3, 4));
-        return List.of(new BackupCatalog(new UUID(1, 2), Instant.EPOCH, new byte[3], List.of(files, files)).encode());
+        return List.of(
+                new BackupCatalog(new UUID(1, 2), 3, Instant.EPOCH, new byte[3], List.of(files, files)).encode());
     }
 
     @Override

@@ -12,6 +12,7 @@ import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.NodeSocket;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.EOFException;
@@ -34,14 +35,20 @@ final class BackupDownload {
 
     private final BackupTicket ticket;
     private final BackupRun.Options options;
+    private final BackupSources sources;
     private final Map<NodeAddress, BackupReceiver> receiverByNode = new HashMap<>();
     private final Map<NodeAddress, List<Integer>> partitionsByNode = new HashMap<>();
     private final Map<Integer, BackupReceiver.Result> resultByPartition = new ConcurrentSkipListMap<>();
 
     BackupDownload(
-            BackupTicket ticket, List<NodeAddress> nodeByPartition, BackupDirectory target, BackupRun.Options options) {
+            BackupTicket ticket,
+            List<NodeAddress> nodeByPartition,
+            BackupDirectory target,
+            BackupRun.Options options,
+            BackupSources sources) {
         this.ticket = ticket;
         this.options = options;
+        this.sources = sources;
         for (int partition = 0; partition < nodeByPartition.size(); partition++) {
             NodeAddress node = nodeByPartition.get(partition);
             partitionsByNode.computeIfAbsent(node, _ -> new ArrayList<>()).add(partition);
@@ -98,6 +105,12 @@ final class BackupDownload {
                 resultByPartition.put(
                         partition, receiver.receivePartition(partition, streams.getInput(), streams.getOutput()));
             } catch (IOException | MalformedDataException failure) {
+                // Damage concerns one replica. Any other failure would also hit the node's remaining partitions.
+                for (int affected : failure instanceof DamagedStoreException
+                        ? List.of(partition)
+                        : partitions.subList(partitions.indexOf(partition), partitions.size())) {
+                    sources.recordFailure(affected, node.id(), failure);
+                }
                 String cause = failure instanceof EOFException ? "the connection was closed" : failure.toString();
                 throw new IOException(
                         "cannot copy partition=%d from node id=%d: %s".formatted(partition, node.id(), cause), failure);

@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.BackupStep;
 import com.nivaro.velocity.protocol.BackupTicket;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
@@ -19,10 +20,17 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one backup of a running cluster. After a node's failure it starts over, and keeps the files copied so far. */
@@ -30,12 +38,17 @@ public final class BackupRun {
     private static final int MAX_ATTEMPT_COUNT = 5;
     private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(500);
     private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(2);
-    private static final Duration STEP_TIMEOUT = Duration.ofMinutes(1);
+
+    /** Doubles after each timeout, so that a hung source is left soon, and a slow cluster still completes. */
+    private static final Duration FIRST_STEP_TIMEOUT = Duration.ofSeconds(15);
+
     private static final SecureRandom RANDOM = new SecureRandom();
 
     private final VelocityClient client;
     private final BackupDirectory target;
     private final Options options;
+    private final BackupSources sources = new BackupSources();
+    private Duration stepTimeout = FIRST_STEP_TIMEOUT;
     private long copiedBytes;
 
     /**
@@ -105,18 +118,18 @@ public final class BackupRun {
     private BackupCatalog attemptBackup() throws IOException, InterruptedException {
         ClusterStatus status = getResult(client.getStatusAsync(STATUS_TIMEOUT));
         ClusterLayout layout = client.getLayout();
-        List<Integer> nodeIds = BackupSources.chooseNodes(status, layout.getPartitionCount(), target.readSources());
-        target.writeSources(nodeIds);
+        List<Integer> nodeIds = sources.chooseNodes(status, layout.getPartitionCount(), target.readSources());
         BackupTicket ticket = new BackupTicket(RANDOM.nextLong(), RANDOM.nextLong());
         runStep(ticket, BackupStep.PREPARE, nodeIds);
         runStep(ticket, BackupStep.BEGIN, nodeIds);
         runStep(ticket, BackupStep.END_DELIVERIES, nodeIds);
-        Instant cutTime = Instant.ofEpochMilli(System.currentTimeMillis());
+        Instant cutTime = getResult(client.readClusterTimeAsync(stepTimeout));
         runStep(ticket, BackupStep.END_WRITES, nodeIds);
         long totalBytes = runStep(ticket, BackupStep.END_BINDINGS, nodeIds);
 
+        target.writeSources(nodeIds);
         var download =
-                new BackupDownload(ticket, nodeIds.stream().map(layout::getNode).toList(), target, options);
+                new BackupDownload(ticket, nodeIds.stream().map(layout::getNode).toList(), target, options, sources);
         List<BackupReceiver.Result> results;
         try {
             results = download.downloadFiles(() -> options.progressListener()
@@ -130,6 +143,7 @@ public final class BackupRun {
         }
         var catalog = new BackupCatalog(
                 layout.getClusterId(),
+                target.findNextSequence(),
                 cutTime,
                 results.getFirst().settings(),
                 results.stream().map(BackupReceiver.Result::files).toList());
@@ -139,7 +153,35 @@ public final class BackupRun {
 
     private long runStep(BackupTicket ticket, BackupStep step, List<Integer> nodeIds)
             throws IOException, InterruptedException {
-        return getResult(client.runBackupStepAsync(ticket, step, nodeIds, STEP_TIMEOUT));
+        Duration timeout = stepTimeout;
+        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        // One call for each node, so that a failure can be attributed to it.
+        Map<Integer, CompletableFuture<Long>> answerByNodeId = new TreeMap<>();
+        for (int nodeId : Set.copyOf(nodeIds)) {
+            List<Integer> selectedIds = nodeIds.stream()
+                    .map(id -> id == nodeId ? id : NodeAddress.NO_NODE)
+                    .toList();
+            answerByNodeId.put(nodeId, client.runBackupStepAsync(ticket, step, selectedIds, timeout.multipliedBy(2)));
+        }
+        long totalBytes = 0;
+        for (Map.Entry<Integer, CompletableFuture<Long>> answer : answerByNodeId.entrySet()) {
+            int nodeId = answer.getKey();
+            try {
+                totalBytes += answer.getValue().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            } catch (ExecutionException | TimeoutException failure) {
+                IntStream.range(0, nodeIds.size())
+                        .filter(partition -> nodeIds.get(partition) == nodeId)
+                        .forEach(partition -> sources.recordFailure(partition, nodeId, failure));
+                if (failure instanceof ExecutionException) {
+                    return getResult(answer.getValue());
+                }
+                stepTimeout = timeout.multipliedBy(2);
+                throw new IOException(
+                        "node id=%d has not completed step=%s within %d s".formatted(nodeId, step, timeout.toSeconds()),
+                        failure);
+            }
+        }
+        return totalBytes;
     }
 
     private static <T> T getResult(Future<T> future) throws IOException, InterruptedException {

@@ -5,14 +5,11 @@ import com.nivaro.velocity.protocol.BackupTicket;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.network.ChannelStreams;
-import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.backup.BackupSnapshot;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
-import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -68,8 +65,6 @@ public final class BackupServer implements AutoCloseable {
 
     /** Oldest first. Guarded by this object's monitor. */
     private final SequencedMap<BackupTicket, RetainedFiles> filesByTicket = new LinkedHashMap<>();
-
-    private volatile boolean isClosing;
 
     public BackupServer(Supplier<BackupSettings> settings) {
         this.settings = settings;
@@ -136,7 +131,6 @@ public final class BackupServer implements AutoCloseable {
     /** Leaves the retained files to the next start, which deletes them. */
     @Override
     public void close() {
-        isClosing = true;
         List<ExecutorService> pools = List.of(storagePool, sendPool, expiryThread);
         pools.forEach(ExecutorService::shutdownNow);
         pools.forEach(ExecutorService::close);
@@ -163,13 +157,11 @@ public final class BackupServer implements AutoCloseable {
         }
     }
 
-    private long runTask(int partition, StorageTask task) {
+    private static long runTask(int partition, StorageTask task) {
         try {
             return task.runTask();
-        } catch (IOException | MalformedDataException failure) {
-            if (failure instanceof DamagedStoreException && !isClosing) {
-                FatalErrors.haltProcess(Thread.currentThread(), failure);
-            }
+        } catch (IOException | RuntimeException failure) {
+            // A backup changes no replicated state. The store records damage, which leads to a rebuild.
             LOGGER.warn("the backup of partition {} failed: {}", partition, failure.toString());
             return BackupStorage.FAILED;
         }
@@ -232,7 +224,7 @@ public final class BackupServer implements AutoCloseable {
         for (BackupSnapshot snapshot : snapshots) {
             try {
                 snapshot.deleteFiles();
-            } catch (IOException failure) {
+            } catch (IOException | RuntimeException failure) {
                 LOGGER.warn("cannot delete the retained files of a backup: {}", failure.toString());
             }
         }

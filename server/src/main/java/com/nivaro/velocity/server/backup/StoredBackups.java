@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.backup;
 
 import com.nivaro.velocity.storage.backup.BackupDirectory;
+import com.nivaro.velocity.storage.backup.BackupVerifier;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -16,7 +17,8 @@ public final class StoredBackups {
     /** {@code problems} has one message for each damaged or missing file. */
     public record Verification(List<String> ids, long fileCount, long byteCount, List<String> problems) {}
 
-    public record Pruning(List<String> deletedIds, long freedBytes) {}
+    /** {@code problems} explains why backups that were kept cannot be restored. */
+    public record Pruning(List<String> deletedIds, long freedBytes, List<String> problems) {}
 
     public StoredBackups(Path root) {
         directory = new BackupDirectory(root);
@@ -42,7 +44,10 @@ public final class StoredBackups {
         return new Verification(ids, result.fileCount(), result.byteCount(), result.problems());
     }
 
-    /** Deletes all but the newest {@code keptCount} backups, and the files of interrupted ones. */
+    /**
+     * Deletes the files of interrupted backups, and each backup that has {@code keptCount} newer ones which pass
+     * verification.
+     */
     public Pruning pruneBackups(int keptCount) throws IOException {
         if (keptCount < 1) {
             throw new IllegalArgumentException("keep=%d must be at least 1".formatted(keptCount));
@@ -51,8 +56,21 @@ public final class StoredBackups {
         directory.selectIds(null);
         try (var _ = directory.lockDirectory()) {
             List<String> ids = directory.listIds();
-            List<String> deletedIds = ids.subList(0, Math.max(0, ids.size() - keptCount));
-            return new Pruning(deletedIds, directory.deleteBackups(deletedIds));
+            var verifier = new BackupVerifier(directory);
+            List<String> problems = new ArrayList<>();
+            int firstKeptIndex = ids.size() > keptCount ? ids.size() : 0;
+            for (int intactCount = 0; firstKeptIndex > 0 && intactCount < keptCount; ) {
+                String id = ids.get(--firstKeptIndex);
+                List<String> found = verifier.findProblems(id);
+                if (found.isEmpty()) {
+                    intactCount++;
+                } else {
+                    problems.add(
+                            "backup id=%s cannot be restored, and does not count: %s".formatted(id, found.getFirst()));
+                }
+            }
+            List<String> deletedIds = ids.subList(0, firstKeptIndex);
+            return new Pruning(deletedIds, directory.deleteBackups(deletedIds), problems);
         }
     }
 

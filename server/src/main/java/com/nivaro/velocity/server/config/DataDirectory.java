@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -29,7 +30,7 @@ public final class DataDirectory implements AutoCloseable {
 
     /** Creates or locks the directory. Throws {@link ConfigException} if it is in use or has another identity. */
     public static DataDirectory open(Path configuredPath, NodeIdentity identity) throws IOException {
-        Path path = Files.createDirectories(configuredPath).toRealPath();
+        Path path = PrivateFiles.createDirectories(configuredPath).toRealPath();
         if (!LOCKED_PATHS.add(path)) {
             throw createInUseError(path);
         }
@@ -46,6 +47,10 @@ public final class DataDirectory implements AutoCloseable {
                 throw createInUseError(path);
             }
             directory.requireIdentity(identity);
+            for (Path content :
+                    List.of(directory.getLogDirectory(), directory.getStateDirectory(), directory.getMetadataFile())) {
+                PrivateFiles.restrictIfPublic(content);
+            }
             return directory;
         } catch (IOException | RuntimeException exception) {
             directory.close();

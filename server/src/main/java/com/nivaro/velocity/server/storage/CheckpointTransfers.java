@@ -7,7 +7,6 @@ import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.NodeSocket;
-import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -80,15 +79,14 @@ public final class CheckpointTransfers {
         }
     }
 
-    private void sendCheckpoint(ChannelStreams streams) throws DamagedStoreException {
+    private void sendCheckpoint(ChannelStreams streams) {
         try (streams) {
             StoredPartition source = partitions.get(readInt(streams.getInput()));
             if (source != null) {
                 source.store().sendCheckpoint(streams.getInput(), streams.getOutput());
             }
-        } catch (DamagedStoreException damage) {
-            throw damage;
-        } catch (IOException | MalformedDataException failure) {
+        } catch (IOException | RuntimeException failure) {
+            // Sending changes no replicated state. The store records damage, which leads to a rebuild.
             LOGGER.warn("cannot send a checkpoint: {}", failure.toString());
         }
     }

@@ -9,7 +9,6 @@ import com.nivaro.velocity.processor.RecordScan;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.LogStorage;
 import com.nivaro.velocity.server.backup.BackupServer;
-import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.DiskFullException;
 import java.io.IOException;
 import java.time.Duration;
@@ -100,7 +99,7 @@ public final class ReplicaStorage implements PartitionStorage {
         });
     }
 
-    /** A failed purge changes nothing, so only damage to the store stops the node. */
+    /** A failed purge changes nothing, and the store records damage, which leads to a rebuild. */
     private void startPurgeIfDue(RecordExpiry expiry) {
         if (expiry.logTime() < nextPurgeTime || !stored.store().isPurgeDue(expiry)) {
             return;
@@ -110,8 +109,6 @@ public final class ReplicaStorage implements PartitionStorage {
             try {
                 stored.store().purgeRecords(expiry);
                 nextPurgeTime = 0;
-            } catch (DamagedStoreException damage) {
-                throw damage;
             } catch (IOException failure) {
                 LOGGER.warn(
                         "cannot purge the expired events of partition {}: {}", stored.partition(), failure.toString());

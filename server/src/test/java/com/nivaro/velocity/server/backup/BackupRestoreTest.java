@@ -136,6 +136,25 @@ final class BackupRestoreTest {
     }
 
     @Test
+    void prunesNothingThatIsNewerThanTheLastBackupThatCanBeRestored() throws Exception {
+        Path copy = directory.resolve("pruned");
+        String oldestId = takeBackup(copy).backup().id();
+        String intactId = takeBackup(copy).backup().id();
+        List<Path> earlierFiles = listFiles(copy, "");
+        client.append(STREAM, PaymentTraffic.createCharge(1));
+        String damagedId = takeBackup(copy).backup().id();
+        Files.delete(listFiles(copy.resolve("files"), "manifest").stream()
+                .filter(file -> !earlierFiles.contains(file))
+                .findFirst()
+                .orElseThrow());
+
+        StoredBackups.Pruning pruning = new StoredBackups(copy).pruneBackups(1);
+        assertThat(pruning.deletedIds()).containsExactly(oldestId);
+        assertThat(pruning.problems()).singleElement().asString().contains(damagedId);
+        assertThat(new StoredBackups(copy).verifyBackups(intactId).problems()).isEmpty();
+    }
+
+    @Test
     void refusesToOverwriteDataOrToReuseAClusterId() throws Exception {
         NodeRestore restore = new StoredBackups(target).openBackup(null);
         assertThatThrownBy(() -> restore.restoreNode(NodeConfig.load(cluster.getConfigFile(1)), _ -> {}))

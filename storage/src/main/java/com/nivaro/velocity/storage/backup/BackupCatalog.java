@@ -9,21 +9,31 @@ import java.time.format.DateTimeFormatter;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Describes one complete backup. Its file is written last, and so commits the backup.
  *
- * @param cutTime every write that was acknowledged before this instant is in the backup
+ * @param sequence exceeds that of every earlier backup in the directory; 0 in format version 1
+ * @param cutTime every write that was acknowledged before this instant of cluster time is in the backup
  * @param settings what a restore needs to know about the cluster, in the server's encoding
  */
-public record BackupCatalog(UUID clusterId, Instant cutTime, byte[] settings, List<List<BackupFile>> filesByPartition) {
-    private static final int FORMAT_VERSION = 1;
+public record BackupCatalog(
+        UUID clusterId, long sequence, Instant cutTime, byte[] settings, List<List<BackupFile>> filesByPartition) {
+    private static final int FORMAT_VERSION = 2;
+    private static final Pattern SEQUENCE_SUFFIX = Pattern.compile("Z-(\\d{1,18})$");
     private static final DateTimeFormatter ID_FORMAT =
             DateTimeFormatter.ofPattern("uuuuMMdd'T'HHmmss.SSS'Z'", Locale.ROOT).withZone(ZoneOffset.UTC);
 
-    /** Ids sort by time. */
+    /** Returns the sequence number in {@code id}, which so is known even if the catalog is damaged. */
+    static long parseSequence(String id) {
+        Matcher suffix = SEQUENCE_SUFFIX.matcher(id);
+        return suffix.find() ? Long.parseLong(suffix.group(1)) : 0;
+    }
+
     public String getId() {
-        return ID_FORMAT.format(cutTime);
+        return ID_FORMAT.format(cutTime) + (sequence == 0 ? "" : "-" + sequence);
     }
 
     public int getPartitionCount() {
@@ -39,12 +49,13 @@ public record BackupCatalog(UUID clusterId, Instant cutTime, byte[] settings, Li
 
     public static BackupCatalog decode(ByteReader in) {
         int version = in.readInt();
-        if (version != FORMAT_VERSION) {
+        if (version < 1 || version > FORMAT_VERSION) {
             throw new MalformedDataException(
-                    "format version=%d, but this release reads %d".formatted(version, FORMAT_VERSION));
+                    "format version=%d, but this release reads 1 to %d".formatted(version, FORMAT_VERSION));
         }
         var catalog = new BackupCatalog(
                 new UUID(in.readLong(), in.readLong()),
+                version == 1 ? 0 : in.readVarLong(),
                 Instant.ofEpochMilli(in.readLong()),
                 in.readSizedBytes(),
                 in.readList(_ -> in.readList(BackupFile::readFrom)));
@@ -57,6 +68,7 @@ public record BackupCatalog(UUID clusterId, Instant cutTime, byte[] settings, Li
                 .writeInt(FORMAT_VERSION)
                 .writeLong(clusterId.getMostSignificantBits())
                 .writeLong(clusterId.getLeastSignificantBits())
+                .writeVarLong(sequence)
                 .writeLong(cutTime.toEpochMilli())
                 .writeSizedBytes(settings)
                 .writeList(filesByPartition, (files, out) -> out.writeList(files, BackupFile::writeTo))

@@ -3,33 +3,30 @@ package com.nivaro.velocity.storage.backup;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.storage.checkpoint.FileVerifier;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.RecordDatabase;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The backups of one cluster, laid out as in {@code docs/backup.md}. Methods that write need {@link #lockDirectory}. */
@@ -43,10 +40,10 @@ public record BackupDirectory(Path root) {
 
     /** Creates the directory if it is absent, and excludes other writers until the result is closed. */
     public Closeable lockDirectory() throws IOException {
-        Files.createDirectories(root.resolve(FILES_NAME));
+        PrivateFiles.restrictIfPublic(PrivateFiles.createDirectories(root.resolve(FILES_NAME)));
         Directories.syncPath(root.resolve(".."));
         FileChannel channel =
-                FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+                FileChannel.open(PrivateFiles.createFileIfAbsent(root.resolve("lock")), StandardOpenOption.WRITE);
         if (channel.tryLock() == null) {
             channel.close();
             throw new IOException(root + " is in use by another backup or prune");
@@ -54,13 +51,24 @@ public record BackupDirectory(Path root) {
         return channel;
     }
 
-    /** Returns the ids of the complete backups, oldest first. */
+    /** Returns the ids of the complete backups, oldest first. No clock decides the order. */
     public List<String> listIds() throws IOException {
-        return Directories.listChildren(root).stream()
+        List<String> ids = Directories.listChildren(root).stream()
                 .map(path -> path.getFileName().toString())
                 .filter(name -> name.endsWith(CATALOG_SUFFIX))
                 .map(name -> name.substring(0, name.length() - CATALOG_SUFFIX.length()))
                 .toList();
+        Map<String, Long> logIndexSumById = new HashMap<>();
+        return ids.stream()
+                .sorted(Comparator.comparingLong(BackupCatalog::parseSequence)
+                        .thenComparingLong(id -> logIndexSumById.computeIfAbsent(id, this::sumLogIndexes)))
+                .toList();
+    }
+
+    /** Returns the sequence number for a new backup. */
+    public long findNextSequence() throws IOException {
+        List<String> ids = listIds();
+        return ids.isEmpty() ? 1 : BackupCatalog.parseSequence(ids.getLast()) + 1;
     }
 
     /** Returns {@code requestedId}, or every id if it is null. Throws unless there is at least one such backup. */
@@ -103,37 +111,30 @@ public record BackupDirectory(Path root) {
                         .toByteArray());
     }
 
-    /** Reads every file of the backups {@code ids} once. */
+    /** Reads every file of the backups {@code ids} once, and opens each of their checkpoints. */
     public Verification verifyBackups(List<String> ids) {
-        List<String> problems = new ArrayList<>();
-        Map<Integer, Set<BackupFile>> filesByPartition = new TreeMap<>();
-        for (String id : ids) {
-            try {
-                addFiles(readCatalog(id), filesByPartition);
-            } catch (IOException failure) {
-                problems.add(String.valueOf(failure.getMessage()));
-            }
-        }
-        problems.addAll(filesByPartition.entrySet().parallelStream()
-                .flatMap(entry -> entry.getValue().stream().flatMap(file -> findProblem(entry.getKey(), file).stream()))
-                .toList());
-        LongSummaryStatistics sizes = filesByPartition.values().stream()
-                .flatMap(Set::stream)
-                .collect(Collectors.summarizingLong(BackupFile::byteCount));
+        var verifier = new BackupVerifier(this);
+        List<String> problems = ids.stream()
+                .flatMap(id -> verifier.findProblems(id).stream())
+                .distinct()
+                .toList();
+        LongSummaryStatistics sizes = verifier.summarizeFileSizes();
         return new Verification(sizes.getCount(), sizes.getSum(), problems);
     }
 
     /** Deletes the backups {@code ids} and every file that no other backup needs. Returns the freed bytes. */
     public long deleteBackups(List<String> ids) throws IOException {
-        Map<Integer, Set<BackupFile>> filesByPartition = new HashMap<>();
+        Set<Path> retainedPaths = new HashSet<>();
         for (String id : listIds()) {
             if (!ids.contains(id)) {
-                addFiles(readCatalog(id), filesByPartition);
+                BackupCatalog catalog = readCatalog(id);
+                for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
+                    for (BackupFile file : catalog.filesByPartition().get(partition)) {
+                        retainedPaths.add(getPartitionDirectory(partition).resolve(file.getStoredName()));
+                    }
+                }
             }
         }
-        Set<Path> retainedPaths = new HashSet<>();
-        filesByPartition.forEach((partition, files) -> files.forEach(
-                file -> retainedPaths.add(getPartitionDirectory(partition).resolve(file.getStoredName()))));
         for (String id : ids) {
             Files.delete(root.resolve(id + CATALOG_SUFFIX));
         }
@@ -187,23 +188,31 @@ public record BackupDirectory(Path root) {
         return root.resolve(FILES_NAME, "partition-" + partition);
     }
 
-    private Optional<String> findProblem(int partition, BackupFile file) {
-        Path directory = getPartitionDirectory(partition);
-        try {
-            file.copyVerified(directory, OutputStream.nullOutputStream());
-            return Optional.empty();
-        } catch (DamagedStoreException damage) {
-            return Optional.of(String.valueOf(damage.getMessage()));
-        } catch (IOException failure) {
-            return Optional.of("%s cannot be read: %s".formatted(directory.resolve(file.getStoredName()), failure));
+    /** Throws unless {@code files} form a checkpoint of {@code partition} that can be opened. */
+    void verifyStructure(int partition, List<BackupFile> files) throws IOException {
+        try (var links = CheckpointLinks.createLinks(getPartitionDirectory(partition), files)) {
+            FileVerifier.verifyStructure(links.directory(), partition);
         }
     }
 
-    private static void addFiles(BackupCatalog catalog, Map<Integer, Set<BackupFile>> filesByPartition) {
-        for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
-            filesByPartition
-                    .computeIfAbsent(partition, _ -> new LinkedHashSet<>())
-                    .addAll(catalog.filesByPartition().get(partition));
+    /**
+     * Orders backups with equal sequence numbers, such as those of release 0.1.0, whose times are of the command's
+     * clock. An unreadable backup counts as the newest, so that a restore does not silently take an older one.
+     */
+    private long sumLogIndexes(String id) {
+        try {
+            BackupCatalog catalog = readCatalog(id);
+            long sum = 0;
+            for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
+                try (var links = CheckpointLinks.createLinks(
+                        getPartitionDirectory(partition),
+                        catalog.filesByPartition().get(partition))) {
+                    sum += FileVerifier.readLogIndex(links.directory(), partition);
+                }
+            }
+            return sum;
+        } catch (IOException unreadable) {
+            return Long.MAX_VALUE;
         }
     }
 

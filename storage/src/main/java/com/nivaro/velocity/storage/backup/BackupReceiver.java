@@ -9,6 +9,7 @@ import com.nivaro.velocity.storage.checkpoint.TransferStream;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -72,8 +73,7 @@ public final class BackupReceiver {
             }
             byte[] settings = listing.readSizedBytes();
             List<Offer> offers = listing.readList(in -> new Offer(TransferFile.readFrom(in), in.readLong()));
-            Path directory = Files.createDirectories(target.getPartitionDirectory(partition));
-            return new Result(settings, receiveFiles(stream, directory, offers));
+            return new Result(settings, receiveFiles(stream, partition, offers));
         } catch (MalformedDataException cause) {
             throw new IOException("malformed backup transfer: " + cause.getMessage(), cause);
         }
@@ -83,8 +83,8 @@ public final class BackupReceiver {
         return STORED_NAME.matcher(path.getFileName().toString()).matches();
     }
 
-    private List<BackupFile> receiveFiles(TransferStream stream, Path directory, List<Offer> offers)
-            throws IOException {
+    private List<BackupFile> receiveFiles(TransferStream stream, int partition, List<Offer> offers) throws IOException {
+        Path directory = PrivateFiles.createDirectories(target.getPartitionDirectory(partition));
         Map<String, Path> completePathByStem = listCompleteFiles(directory);
         List<BackupFile> files = new ArrayList<>();
         List<Offer> missingOffers = new ArrayList<>();
@@ -112,9 +112,10 @@ public final class BackupReceiver {
             for (Offer offer : missingOffers) {
                 files.add(completeFile(directory, offer));
             }
+            target.verifyStructure(partition, files);
         } catch (DamagedStoreException cause) {
             stream.reportResult(false);
-            throw new IOException("the node's checkpoint is damaged: " + cause.getMessage(), cause);
+            throw new DamagedStoreException("the node's checkpoint is damaged: " + cause.getMessage(), cause);
         }
         Directories.syncPath(directory);
         stream.reportResult(true);

@@ -1,13 +1,15 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.storage.file.ChunkFile;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.SstFileReader;
 
-/** Checks the checksums inside one file of a checkpoint, without opening its store. */
+/** Checks the files of a copy of a checkpoint, without changing them. */
 public final class FileVerifier {
     private FileVerifier() {}
 
@@ -25,5 +27,29 @@ public final class FileVerifier {
         } else if (!name.startsWith(RecordDatabase.DIRECTORY_NAME)) {
             ChunkFile.readChunks(path, _ -> {});
         }
+    }
+
+    /**
+     * Checks that the checkpoint of {@code partition} in {@code directory} can be opened. This covers RocksDB's own
+     * files, which {@link #verifyFile} skips, and reads no data block of a table but one.
+     */
+    public static void verifyStructure(Path directory, int partition) throws IOException {
+        Manifest manifest = Manifest.readFrom(directory, partition);
+        for (String name : manifest.listFileNames()) {
+            if (!Files.exists(directory.resolve(name))) {
+                throw new DamagedStoreException(directory.resolve(name) + " is missing");
+            }
+        }
+        // RocksDB takes damage at the end of a MANIFEST for an interrupted write, and opens an earlier state.
+        long sequence = RecordDatabase.readSequenceOfCopy(directory.resolve(RecordDatabase.DIRECTORY_NAME));
+        if (sequence != manifest.recordSequence()) {
+            throw new DamagedStoreException("%s has the records of sequence=%d, expected %d"
+                    .formatted(directory, sequence, manifest.recordSequence()));
+        }
+    }
+
+    /** Returns the log index of the checkpoint of {@code partition} in {@code directory}. */
+    public static long readLogIndex(Path directory, int partition) throws IOException {
+        return Manifest.readFrom(directory, partition).getIndex();
     }
 }

@@ -52,6 +52,7 @@ public final class PartitionStore implements AutoCloseable {
 
     private @Nullable StoreDirectory store;
     private volatile Manifest manifest;
+    private volatile boolean hasDamage;
     /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
     private boolean isManifestDurable = true;
 
@@ -257,8 +258,33 @@ public final class PartitionStore implements AutoCloseable {
     public void verifyChecksums() throws IOException {
         callWithLock(updateLock, current -> {
             current.verifyChecksums(manifest);
+            CheckpointSender.Snapshot snapshot = createSnapshot(0);
+            if (snapshot != null) {
+                try {
+                    verifyStructure(snapshot);
+                } finally {
+                    discardSnapshot(snapshot.directory());
+                }
+            }
             return true;
         });
+    }
+
+    /** Returns whether a call has thrown {@link DamagedStoreException}, so that the replica needs a rebuild. */
+    public boolean hasDamage() {
+        return hasDamage;
+    }
+
+    /** Verifies the files that only the next start would read. Records no damage. */
+    void verifyStructure(CheckpointSender.Snapshot snapshot) throws IOException {
+        FileVerifier.verifyStructure(snapshot.directory(), manifest.partition());
+        updateLock.lock();
+        try {
+            getOpenStore();
+            RecordDatabase.verifyCurrentFile(paths.getStore(manifest).resolve(RecordDatabase.DIRECTORY_NAME));
+        } finally {
+            updateLock.unlock();
+        }
     }
 
     /** Returns the directory whose files {@link #installIncoming} installs. */
@@ -422,6 +448,7 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     private void recordDamage(DamagedStoreException damage) {
+        hasDamage = true;
         try {
             Files.write(paths.getDamageMarker(), new byte[0]);
             Directories.syncPath(paths.root());

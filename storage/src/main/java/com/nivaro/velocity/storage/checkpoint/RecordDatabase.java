@@ -7,7 +7,9 @@ import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +50,36 @@ public final class RecordDatabase implements AutoCloseable {
         } catch (RocksDBException cause) {
             options.close();
             throw translateFailure(cause);
+        }
+    }
+
+    /**
+     * Opens the copy of a database in {@code directory} without changing it, which verifies {@code CURRENT}, the {@code
+     * MANIFEST} and the presence of every table. Returns the result of {@link #readSequence}.
+     */
+    static long readSequenceOfCopy(Path directory) throws IOException {
+        RocksLibrary.loadLibrary();
+        try (var options = new Options();
+                var copy = new RecordDatabase(
+                        RocksDB.openReadOnly(options.setMaxFileOpeningThreads(1), directory.toString()), options)) {
+            return copy.readSequence();
+        } catch (RocksDBException cause) {
+            throw translateFailure(cause);
+        }
+    }
+
+    /** Verifies {@code CURRENT} of an open database. It has no checksum, and {@link #linkFiles} does not read it. */
+    static void verifyCurrentFile(Path directory) throws IOException {
+        Path path = directory.resolve("CURRENT");
+        try {
+            String content = Files.readString(path, StandardCharsets.ISO_8859_1);
+            boolean isValid = content.matches("MANIFEST-\\d+\n") && Files.exists(directory.resolve(content.strip()));
+            // A compaction may have started the next MANIFEST in between.
+            if (!isValid && content.equals(Files.readString(path, StandardCharsets.ISO_8859_1))) {
+                throw new DamagedStoreException(path + " names no MANIFEST");
+            }
+        } catch (NoSuchFileException cause) {
+            throw new DamagedStoreException(path + " is missing", cause);
         }
     }
 

@@ -167,6 +167,6 @@ final class StoreDirectory implements AutoCloseable {
     }
 
     Path getRecordFile(long sequence) {
-        return path.resolve("records-%d.sst".formatted(sequence));
+        return path.resolve("records-" + sequence + ".sst");
     }
 }

@@ -45,6 +45,7 @@ public final class StoreScrubber {
         Path directory = snapshot.directory();
         try {
             scrubChunks(directory.resolveSibling(Manifest.FILE_NAME));
+            store.verifyStructure(snapshot);
             boolean usesDirectIo = DirectFiles.supportsDirectIo(directory);
             for (TransferFile file : TransferFile.listFiles(directory)) {
                 if (file.name().endsWith(".sst")) {

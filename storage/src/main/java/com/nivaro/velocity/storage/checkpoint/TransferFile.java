@@ -7,14 +7,16 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.storage.file.DirectInputStream;
 import com.nivaro.velocity.storage.file.DirectOutputStream;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -30,6 +32,9 @@ public record TransferFile(String name, long byteCount) {
             for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
                 files.add(new TransferFile(directory.relativize(path).toString(), Files.size(path)));
             }
+        } catch (UncheckedIOException failure) {
+            // The directory is deleted when its replica moves away.
+            throw Objects.requireNonNull(failure.getCause());
         }
         return files;
     }
@@ -71,7 +76,7 @@ public record TransferFile(String name, long byteCount) {
 
     /** Makes {@code path} a synced copy of the sender's file, and keeps the blocks that it has already. */
     public void receiveContent(TransferStream stream, Path path, Pacer pacer) throws IOException {
-        long offset = skipPresentBlocks(stream, Files.write(path, new byte[0], StandardOpenOption.CREATE));
+        long offset = skipPresentBlocks(stream, PrivateFiles.createFileIfAbsent(path));
         try (var content = new DirectOutputStream(path, offset, pacer)) {
             for (; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
                 byte[] block = stream.receiveMessage();

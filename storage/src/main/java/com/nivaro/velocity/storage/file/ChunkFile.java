@@ -25,7 +25,7 @@ public final class ChunkFile {
     public static void writeChunks(Path path, Iterable<byte[]> chunks, Pacer pacer) throws IOException {
         // Truncating in place would also change a hard link that a transfer is reading.
         Files.deleteIfExists(path);
-        try (var output = new DirectOutputStream(Files.createFile(path), 0, pacer)) {
+        try (var output = new DirectOutputStream(PrivateFiles.createFileIfAbsent(path), 0, pacer)) {
             var checksum = new CRC32C();
             for (byte[] chunk : chunks) {
                 writeChunk(output, chunk.length, chunk, checksum);

@@ -1,0 +1,147 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.protocol.Hashes;
+import com.nivaro.velocity.storage.backup.BackupCatalog;
+import com.nivaro.velocity.storage.backup.BackupDirectory;
+import com.nivaro.velocity.storage.backup.BackupFile;
+import com.nivaro.velocity.storage.backup.BackupReceiver;
+import com.nivaro.velocity.storage.backup.BackupSnapshot;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import java.io.IOException;
+import java.nio.channels.Channels;
+import java.nio.channels.Pipe;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Backups of one store, without a cluster. */
+final class StoredBackupTest {
+    private static final Instant NOW = Instant.parse("2027-01-08T12:00:00Z");
+
+    @TempDir
+    Path directory;
+
+    @ParameterizedTest
+    @CsvSource({"MANIFEST-.*, 20", "MANIFEST-.*, -3", "CURRENT, 2"})
+    void findsDamageInTheFilesOfRocksDbByScrubbing(String nameRegex, long offset) throws IOException {
+        try (StoreFixture fixture = createStore()) {
+            var scrubber = new StoreScrubber(1L << 40);
+            scrubber.scrubStore(fixture.store);
+            Path file = fixture.findFiles(nameRegex).getLast();
+            StoreFixture.flipByte(file, Math.floorMod(offset, Files.size(file)));
+            assertThatThrownBy(() -> scrubber.scrubStore(fixture.store)).isInstanceOf(DamagedStoreException.class);
+        }
+    }
+
+    @Test
+    void refusesToBackUpADamagedManifestAndReportsItToTheSource() throws IOException {
+        try (StoreFixture fixture = createStore()) {
+            StoreFixture.flipByte(fixture.findFiles("MANIFEST-.*").getLast(), 20);
+            assertThatThrownBy(() -> takeBackup(fixture, 1, NOW)).isInstanceOf(DamagedStoreException.class);
+            assertThat(fixture.store.hasDamage()).isTrue();
+            assertThat(getTarget().listIds()).isEmpty();
+        }
+    }
+
+    @Test
+    void findsAManifestThatWasDamagedBeforeItsChecksumWasComputed() throws IOException {
+        try (StoreFixture fixture = createStore()) {
+            BackupCatalog intact = takeBackup(fixture, 1, NOW);
+            List<BackupFile> files = new ArrayList<>(intact.filesByPartition().getFirst());
+            BackupFile manifest = files.stream()
+                    .filter(file -> file.name().contains("MANIFEST"))
+                    .findAny()
+                    .orElseThrow();
+            Path filesDirectory = getTarget().root().resolve("files/partition-0");
+            byte[] content = Files.readAllBytes(filesDirectory.resolve(manifest.getStoredName()));
+            content[20] ^= 1;
+            var damaged =
+                    new BackupFile(manifest.name(), content.length, 0, Hashes.computeCrc32c(content, content.length));
+            Files.write(filesDirectory.resolve(damaged.getStoredName()), content);
+            files.set(files.indexOf(manifest), damaged);
+            getTarget().commitBackup(new BackupCatalog(intact.clusterId(), 2, NOW, new byte[0], List.of(files)));
+
+            assertThat(getTarget().verifyBackups(getTarget().listIds()).problems())
+                    .singleElement()
+                    .asString()
+                    .contains("Z-2 cannot be opened");
+        }
+    }
+
+    @Test
+    void ordersBackupsBySequenceAndThoseWithoutOneByLogIndex() throws IOException {
+        try (StoreFixture fixture = createStore()) {
+            List<String> ids = new ArrayList<>();
+            for (long sequence : new long[] {0, 0, 9, 10}) {
+                fixture.writeCheckpointsThrough(fixture.getIndex() + 1);
+                ids.add(takeBackup(fixture, sequence, NOW.minusSeconds(ids.size()))
+                        .getId());
+            }
+            assertThat(getTarget().listIds()).isEqualTo(ids);
+            assertThat(getTarget().findNextSequence()).isEqualTo(11);
+        }
+    }
+
+    @Test
+    void grantsOtherUsersNoAccess() throws IOException {
+        try (StoreFixture fixture = createStore()) {
+            takeBackup(fixture, 1, NOW);
+        }
+        try (Stream<Path> paths = Files.walk(getTarget().root())) {
+            for (Path path : paths.toList()) {
+                assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
+                        .as(path.toString())
+                        .endsWith("------");
+            }
+        }
+    }
+
+    private StoreFixture createStore() throws IOException {
+        var fixture = new StoreFixture(directory.resolve("state"), 10);
+        fixture.writeCheckpointsThrough(2);
+        return fixture;
+    }
+
+    private BackupDirectory getTarget() {
+        return new BackupDirectory(directory.resolve("backups"));
+    }
+
+    private BackupCatalog takeBackup(StoreFixture fixture, long sequence, Instant cutTime) throws IOException {
+        var snapshot = new BackupSnapshot(fixture.store, 0);
+        Pipe files = Pipe.open();
+        Pipe requests = Pipe.open();
+        try (var _ = getTarget().lockDirectory();
+                ExecutorService sender = Executors.newSingleThreadExecutor();
+                var filesInput = Channels.newInputStream(files.source());
+                var requestsOutput = Channels.newOutputStream(requests.sink())) {
+            var _ = sender.submit(() -> {
+                try (var input = Channels.newInputStream(requests.source());
+                        var output = Channels.newOutputStream(files.sink())) {
+                    snapshot.sendFiles(input, output, new byte[0]);
+                    return true;
+                }
+            });
+            BackupReceiver.Result result =
+                    new BackupReceiver(getTarget(), 1L << 40).receivePartition(0, filesInput, requestsOutput);
+            var catalog = new BackupCatalog(new UUID(1, 2), sequence, cutTime, new byte[0], List.of(result.files()));
+            getTarget().commitBackup(catalog);
+            return catalog;
+        } finally {
+            snapshot.deleteFiles();
+        }
+    }
+}
