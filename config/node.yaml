@@ -14,10 +14,6 @@ nodes:
   - {id: 2, zone: b, address: "10.0.2.5:7400"}
   - {id: 3, zone: c, address: "10.0.3.5:7400"}
 
-# Turn this on once the cluster has started, and on every node that is added later. A node with an empty disk then
-# waits for its peers, and never founds a new cluster.
-#join: true
-
 # Fixed for the life of the cluster. Choose it for the largest cluster that you expect: a multiple of
 # 3 x shard_count x nodes per zone. 36 suits one or three nodes per zone with 4 shards each.
 partition_count: 36

@@ -272,11 +272,14 @@ final class Connection {
             frame.readVarLong();
             VelocityException refusal =
                     new VelocityException(ErrorCode.fromWireCode(frame.readByte()), frame.readString());
-            if (refusal.getCode() != ErrorCode.UNAUTHENTICATED) {
+            if (refusal.getCode() == ErrorCode.UNAUTHENTICATED) {
+                reconnect(describeFailure(refusal));
+                pool.onCredentialRefused(refusal);
+            } else if (refusal.getCode() == ErrorCode.NO_QUORUM) {
+                reconnect(describeFailure(refusal));
+            } else {
                 throw refusal;
             }
-            reconnect(describeFailure(refusal));
-            pool.onCredentialRefused(refusal);
         } else {
             throw new MalformedDataException("unexpected frame type %s".formatted(type));
         }

@@ -88,11 +88,7 @@ public final class VelocityClientBuilder {
 
     /** Returns a client that connects in the background. Its calls wait for a node until their own timeout. */
     public VelocityClient build() {
-        if (servers.isEmpty()) {
-            throw new VelocityException(ErrorCode.INVALID_INPUT, "servers is required");
-        }
-        return new VelocityClient(
-                new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls, credential));
+        return new VelocityClient(createOptions());
     }
 
     /** Returns a client once a node has answered. Throws {@code NO_QUORUM} after the timeout or 5 s, whichever is longer. */
@@ -105,6 +101,26 @@ public final class VelocityClientBuilder {
             client.close();
             throw exception;
         }
+    }
+
+    /**
+     * Creates the cluster if every configured node has an empty disk, and waits up to the timeout for them to start.
+     * Returns false, and changes nothing, if the cluster exists.
+     */
+    public boolean initializeCluster() {
+        try {
+            return new ClusterInitializer(createOptions()).initializeCluster();
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new VelocityException(ErrorCode.OUTCOME_UNKNOWN, "interrupted while initializing the cluster");
+        }
+    }
+
+    private ClientOptions createOptions() {
+        if (servers.isEmpty()) {
+            throw new VelocityException(ErrorCode.INVALID_INPUT, "servers is required");
+        }
+        return new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls, credential);
     }
 
     /** Parses {@code host:port}, without resolving the host. */

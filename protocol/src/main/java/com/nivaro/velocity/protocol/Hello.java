@@ -16,7 +16,11 @@ public record Hello(Role role, int shardIndex) {
         /** A node that starts asks for the cluster's metadata, which follows in the answer. */
         METADATA_COPY('M'),
         CHECKPOINT_TRANSFER('T'),
-        BACKUP('B');
+        BACKUP('B'),
+        /** {@code velocity cluster init}. A credential may follow, and the answer tells whether it created the cluster. */
+        INITIALIZATION('I'),
+        /** One step of that command, between nodes. */
+        FOUNDING('F');
 
         private final char code;
 

@@ -7,7 +7,7 @@ import java.util.stream.Collectors;
  * Everything that the metadata group has agreed on. Immutable.
  *
  * @param version rises with every committed change; the {@code with} methods keep it
- * @param founderChecksum identifies the initial nodes, from which every founding node computes the first layout
+ * @param founderChecksum distinguishes this creation of the cluster from any other with the same configuration
  * @param plan the moves that remain after those that {@code layout} shows in progress
  * @param removedNodeIds never used again, so that a removed node cannot return with its old data
  * @param schemas every version of the schema, oldest first
@@ -64,6 +64,10 @@ public record MetadataState(
 
     public MetadataState withVersion(long newVersion) {
         return new MetadataState(newVersion, founderChecksum, layout, plan, removedNodeIds, schemas);
+    }
+
+    public MetadataState withFounderChecksum(int checksum) {
+        return new MetadataState(version, checksum, layout, plan, removedNodeIds, schemas);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {

@@ -13,6 +13,18 @@ public final class Responses {
         return prefixOffset;
     }
 
+    /** Returns the body of the answer to a {@link Hello}, or throws the refusal as a {@link VelocityException}. */
+    public static ByteReader readHelloAnswer(ByteReader frame) {
+        if (FrameType.read(frame) != FrameType.RESPONSE || frame.readVarLong() != 0) {
+            throw new MalformedDataException("expected the answer to HELLO");
+        }
+        int status = frame.readByte();
+        if (status != STATUS_OK) {
+            throw new VelocityException(ErrorCode.fromWireCode(status), frame.readString());
+        }
+        return frame;
+    }
+
     public static void writeError(ByteWriter writer, long requestId, ErrorCode code, String message) {
         writeError(writer, requestId, code, message, NodeAddress.NO_NODE, 0);
     }

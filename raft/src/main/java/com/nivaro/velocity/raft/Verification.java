@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Proves that a replica whose disk may be old, empty or damaged has recovered everything it once acknowledged.
  *
  * <p>A voter needs an answer to a fresh nonce from every other voter, a durable log at least as up to date as the best
- * reported, and no majority of lost disks unless the cluster is new. A learner needs only the answer and the log of a
+ * reported, and no majority of lost disks. A learner needs only the answer and the log of a
  * confirmed owner. See {@code journal/disk-verification.md} and {@code journal/membership.md}.
  */
 final class Verification {
@@ -202,7 +202,6 @@ final class Verification {
         for (Map.Entry<Integer, Peer> entry : peers.entrySet()) {
             lostMask |= entry.getValue().answer().isLost() ? configuration.getMask(entry.getKey()) : 0;
         }
-        // The epoch is the highest reported. It is 0 only in a new cluster, where every disk is empty.
-        return context.getEpoch() > 0 && configuration.isMajorityOfEitherHalf(lostMask);
+        return configuration.isMajorityOfEitherHalf(lostMask);
     }
 }

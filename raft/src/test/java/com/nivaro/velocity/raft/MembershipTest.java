@@ -79,7 +79,7 @@ class MembershipTest {
     void retainsTheEntriesBeforeItsNextCheckpointForANewLearner() {
         TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
         group.membership = Membership.createInitial(PAIR, 1);
-        group.nodes.forEach(TestNode::startWithEmptyDisk);
+        group.nodes.forEach(TestNode::startAsFounder);
         group.isolateNode(3);
         group.commitValue(1);
         RaftReplica owner = group.getReplica(1);
@@ -118,7 +118,7 @@ class MembershipTest {
     private static TestGroup startGroupWithLearner() {
         TestGroup group = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c");
         group.membership = new Membership(PAIR, 0, PAIR, 0, ALL_IDS, 1);
-        group.nodes.forEach(TestNode::startWithEmptyDisk);
+        group.nodes.forEach(TestNode::startAsFounder);
         group.commitValue(1);
         group.waitUntil(() -> group.getNode(3).isMarkedVerified);
         return group;

@@ -36,7 +36,7 @@ final class TestGroup {
                         .map(node -> new Member(node.id, zones[node.id - 1]))
                         .toList(),
                 1);
-        nodes.forEach(TestNode::startWithEmptyDisk);
+        nodes.forEach(TestNode::startAsFounder);
     }
 
     static TestGroup startGroup() {

@@ -55,6 +55,12 @@ final class TestNode implements RaftHost, LogStorage {
         isRunning = true;
     }
 
+    void startAsFounder() {
+        entries.clear();
+        hardState = FoundingReplicas.encodeHardState();
+        start(RecoveredLog.Condition.UNVERIFIED);
+    }
+
     void startWithEmptyDisk() {
         entries.clear();
         hardState = new byte[0];

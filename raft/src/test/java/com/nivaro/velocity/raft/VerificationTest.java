@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Timelines;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +78,20 @@ class VerificationTest {
         group.commitValue(2);
         group.runForMillis(100);
         assertThat(group.nodes).allMatch(node -> node.isMarkedVerified && node.appliedValues.equals(List.of(1, 2)));
+    }
+
+    @Test
+    void waitsForTheOperatorAfterAllDisksAreLost() {
+        TestGroup group = TestGroup.startGroup();
+        group.nodes.forEach(TestNode::startWithEmptyDisk);
+        group.highestOwnedEpoch = 0;
+        group.runForMillis(3_000);
+        assertThat(group.nodes).noneMatch(node -> node.isMarkedVerified);
+        assertThat(group.getReplica(1).getProblem()).contains("acknowledged writes may be lost", COMMAND);
+
+        group.nodes.forEach(node -> node.replica.acceptDataLoss());
+        group.commitValue(2);
+        assertThat(group.waitForOwner().replica.getEpoch()).isGreaterThan(Timelines.EPOCHS_PER_TIMELINE);
     }
 
     @Test

@@ -1,130 +1,146 @@
 package com.nivaro.velocity.server;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.Hello;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.creation.EmptyNode;
+import com.nivaro.velocity.server.creation.FounderDisk;
+import com.nivaro.velocity.server.creation.NodeCalls;
+import com.nivaro.velocity.server.http.HttpGateway;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
+import com.nivaro.velocity.server.metrics.MetricsRegistry;
+import com.nivaro.velocity.server.metrics.NodeMetrics;
+import com.nivaro.velocity.server.network.Acceptor;
+import com.nivaro.velocity.server.network.ClusterView;
+import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
-import com.nivaro.velocity.server.network.NodeSocket;
+import com.nivaro.velocity.server.network.PeerAddresses;
+import com.nivaro.velocity.server.network.PeerMonitor;
+import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.tls.NodeTls;
-import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.InetSocketAddress;
-import java.net.Socket;
-import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Finds the metadata with which a node starts: its own copy, else a configured node's, else the initial one. */
+/**
+ * Finds the metadata with which a node starts: its own copy, else a configured node's. Only {@code velocity cluster init}
+ * makes metadata from the configuration.
+ */
 final class MetadataBootstrap {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataBootstrap.class);
-    private static final int FETCH_TIMEOUT_MILLIS = 1000;
-    private static final int MAX_ANSWER_BYTES = 8 << 20;
-    private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    /** The listener stays open for this long after the wait, so that the other founders can fetch the first map. */
+    private static final Duration HANDOFF_PERIOD = RETRY_DELAY.multipliedBy(3);
 
     private final NodeConfig config;
-
-    private final NodeHello hello;
     private final @Nullable NodeTls tls;
-    private final Map<Integer, String> failuresByNode = new ConcurrentHashMap<>();
-    private volatile boolean isClusterRunning;
+    private final String localServer;
+    private final FounderDisk disk;
+    private final NodeCalls calls;
+    private final EmptyNode emptyNode;
+    private List<String> loggedReasons = List.of();
 
-    MetadataBootstrap(NodeConfig config, byte[] fingerprint, @Nullable NodeTls tls) {
+    /** {@code localServer} is the address at which the HTTP gateway reaches this node. */
+    MetadataBootstrap(
+            NodeConfig config, DataDirectory directory, byte[] fingerprint, @Nullable NodeTls tls, String localServer) {
         this.config = config;
-        hello = new NodeHello(config, fingerprint);
         this.tls = tls;
+        this.localServer = localServer;
+        disk = new FounderDisk(config, directory);
+        calls = new NodeCalls(new NodeHello(config, fingerprint), tls);
+        emptyNode = new EmptyNode(disk, calls);
     }
 
-    /** Returns a durable snapshot whose map contains this node. Blocks while only another node can provide it. */
-    MetadataSnapshot loadSnapshot(DataDirectory directory) throws IOException {
-        MetadataFile file = new MetadataFile(directory.getMetadataFile());
-        MetadataSnapshot stored = file.readSnapshot();
+    /** Returns a durable snapshot whose map contains this node. Blocks until there is one. */
+    MetadataSnapshot loadSnapshot() throws IOException {
+        MetadataSnapshot stored = new MetadataFile(disk.directory().getMetadataFile()).readSnapshot();
         if (stored != null) {
             requireMembership(stored.state());
+            disk.finishFounding();
             return stored;
         }
-        // Starting from the initial map would delete the replicas that have moved here since.
-        boolean hasLostCopy = Files.exists(file.path())
-                || !config.getPartitions().containsAll(CheckpointStorage.listPartitions(directory.getStateDirectory()));
-        MetadataSnapshot snapshot = new MetadataSnapshot(LogPoint.EMPTY, waitForState(config.joins() || hasLostCopy));
-        requireMembership(snapshot.state());
-        file.writeSnapshot(snapshot);
-        return snapshot;
+        if (!fetchState()) {
+            waitForState();
+        }
+        return Objects.requireNonNull(emptyNode.getSnapshot());
     }
 
-    private MetadataState waitForState(boolean needsPeer) throws InterruptedIOException {
-        Map<Integer, String> loggedFailures = Map.of();
-        while (true) {
-            Optional<MetadataState> fetched = fetchNewestState();
-            if (fetched.isPresent()) {
-                return fetched.get();
+    /** Both ports are open meanwhile, for {@code velocity cluster init}, probes, metrics and the reason of the wait. */
+    private void waitForState() throws IOException {
+        ClusterView view = new ClusterView(config.createInitialMetadata(), config);
+        String zone = config.layout().getNode(config.nodeId()).zone();
+        try (NodeSecurity security = new NodeSecurity(config.security(), config.nodeId());
+                MetricsRegistry registry = new MetricsRegistry();
+                Acceptor acceptor = new Acceptor(
+                        new NetworkContext(
+                                config, view, calls.hello(), new PeerAddresses(view), security, new PeerMonitor(), tls),
+                        emptyNode)) {
+            NodeMetrics.registerEmptyNode(registry);
+            acceptor.startListening();
+            try (HttpGateway _ =
+                    HttpGateway.start(config.httpAddress(), localServer, zone, tls, security, registry, () -> false)) {
+                do {
+                    emptyNode.serveInitialization(RETRY_DELAY);
+                    if (tls != null) {
+                        tls.reloadFiles();
+                    }
+                } while (emptyNode.getSnapshot() == null && !fetchState());
+                emptyNode.serveInitialization(HANDOFF_PERIOD);
             }
-            if (!needsPeer && !isClusterRunning) {
-                return config.createInitialMetadata();
-            }
-            if (!loggedFailures.equals(failuresByNode)) {
-                loggedFailures = new TreeMap<>(failuresByNode);
-                LOGGER.warn(
-                        "node {} waits for the cluster map from one of the nodes {}", config.nodeId(), loggedFailures);
-            }
-            try {
-                Thread.sleep(RETRY_DELAY);
-            } catch (InterruptedException exception) {
-                Thread.currentThread().interrupt();
-                throw new InterruptedIOException("interrupted while waiting for the cluster map");
-            }
+        } catch (InterruptedException exception) {
+            Thread.currentThread().interrupt();
+            throw new InterruptedIOException("interrupted while waiting for the cluster map");
         }
     }
 
-    private Optional<MetadataState> fetchNewestState() {
-        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
-            List<CompletableFuture<Optional<MetadataState>>> answers = config.layout().getNodes().stream()
-                    .filter(node -> node.id() != config.nodeId())
-                    .map(node -> CompletableFuture.supplyAsync(() -> fetchState(node), executor))
-                    .toList();
-            return answers.stream()
-                    .flatMap(answer -> answer.join().stream())
-                    .max(Comparator.comparingLong(MetadataState::version));
+    /** Stores the newest state that a configured node has, and returns whether there was one. */
+    private boolean fetchState() throws IOException {
+        List<NodeAddress> peers = config.layout().getNodes().stream()
+                .filter(node -> node.id() != config.nodeId())
+                .toList();
+        List<MetadataState> states = new ArrayList<>();
+        List<String> reasons = new ArrayList<>();
+        for (CompletableFuture<MetadataState> answer :
+                NodeCalls.callNodes(peers, calls::fetchState).values()) {
+            if (!answer.isCompletedExceptionally()) {
+                states.add(answer.resultNow());
+                continue;
+            }
+            reasons.add(String.valueOf(answer.exceptionNow().getMessage()));
+            if (answer.exceptionNow() instanceof VelocityException refusal
+                    && refusal.getCode() == ErrorCode.NOT_FOUND) {
+                emptyNode.recordExistingCluster();
+            }
         }
+        if (states.isEmpty()) {
+            logReasons(reasons);
+            return false;
+        }
+        MetadataState newest = Collections.max(states, Comparator.comparingLong(MetadataState::version));
+        requireMembership(newest);
+        emptyNode.adoptState(newest);
+        return true;
     }
 
-    private Optional<MetadataState> fetchState(NodeAddress node) {
-        InetSocketAddress address = new InetSocketAddress(node.host(), node.port());
-        try (SocketChannel channel = SocketChannel.open()) {
-            Socket socket = NodeSocket.connectChannel(channel, address, node, tls, FETCH_TIMEOUT_MILLIS);
-            socket.getOutputStream()
-                    .write(hello.createFrame(new Hello(Hello.Role.METADATA_COPY, 0), node.id())
-                            .toByteArray());
-            ByteReader answer = NodeSocket.readFrame(socket.getInputStream(), MAX_ANSWER_BYTES);
-            if (NodeHello.readStatus(new ByteReader(answer.getArray())) == ErrorCode.NOT_FOUND.getWireCode()) {
-                isClusterRunning = true;
-            }
-            NodeHello.requireAcceptance(answer);
-            return Optional.of(MetadataState.read(answer));
-        } catch (IOException | MalformedDataException failure) {
-            failuresByNode.put(node.id(), String.valueOf(failure.getMessage()));
-            return Optional.empty();
+    private void logReasons(List<String> reasons) {
+        if (!reasons.equals(loggedReasons)) {
+            loggedReasons = reasons;
+            LOGGER.warn("{}. The other nodes: {}", emptyNode.describeProblem(), reasons);
         }
     }
 

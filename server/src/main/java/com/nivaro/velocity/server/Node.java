@@ -26,6 +26,7 @@ import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.PeerAddresses;
 import com.nivaro.velocity.server.network.PeerMonitor;
+import com.nivaro.velocity.server.network.ShardRouter;
 import com.nivaro.velocity.server.network.ShardThread;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.storage.BackgroundScrub;
@@ -88,6 +89,7 @@ public final class Node implements AutoCloseable {
 
     /**
      * Recovers the node's data and starts listening. The node serves once it has reached its peers.
+     * Without data, it first blocks until a peer has the cluster map or {@code velocity cluster init} creates it.
      *
      * @throws ConfigException if the configuration is invalid or does not match the data directory
      * @throws IOException if a file or a port is unusable
@@ -130,7 +132,9 @@ public final class Node implements AutoCloseable {
         NodeRestore.requireNoPartialRestore(config.dataDirectory());
         DataDirectory directory = register(DataDirectory.open(config.dataDirectory(), identity));
         byte[] fingerprint = identity.computeClusterFingerprint();
-        MetadataSnapshot snapshot = new MetadataBootstrap(config, fingerprint, tls).loadSnapshot(directory);
+        String localServer = getLocalServer(self, tls);
+        MetadataSnapshot snapshot =
+                new MetadataBootstrap(config, directory, fingerprint, tls, localServer).loadSnapshot();
         ClusterView view = new ClusterView(snapshot.state(), config);
         logSchemaSource(view.getSchema());
         long blockCacheBytes = Math.max(
@@ -176,11 +180,12 @@ public final class Node implements AutoCloseable {
             replicas.applyLayout(layout);
         });
         repeatTask(scheduler, replicas::requestUpdate, SLOW_TASK_INTERVAL);
-        register(new Acceptor(context, shards, metadata, transfers::serveTransfer, backups::acceptDownload))
+        register(new Acceptor(
+                        context,
+                        new ShardRouter(view, shards, metadata, transfers::serveTransfer, backups::acceptDownload)))
                 .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
-        String localServer = getLocalServer(self, tls);
         VelocityClientBuilder localClient =
                 VelocityClient.builder().servers(localServer).tls(tls).credential(security.getNodeCredential());
         monitor.addCounterSource(

@@ -86,6 +86,7 @@ public final class DiskFailureTest {
     void stopsAndAcknowledgesNothingMoreAfterAFailedLogWrite() throws Exception {
         assumeTrue(runProgram("prlimit", "--version"));
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            cluster.foundNode(1);
             Process failingNode = startNodeProcess(cluster.getConfigFile(1));
             try {
                 cluster.startNode(2);

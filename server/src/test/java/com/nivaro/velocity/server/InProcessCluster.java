@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.server.config.DataDirectory;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.creation.FounderDisk;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -15,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -41,6 +46,7 @@ public final class InProcessCluster implements AutoCloseable {
     private final UUID clusterId;
     private final List<Integer> ports = findFreePorts(2 * MAX_NODE_ID);
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+    private final Set<Integer> foundedNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Writes the configuration files, but starts no node. {@code extraSettings} is appended to each file. */
     public InProcessCluster(Path directory, String extraSettings) throws IOException {
@@ -115,12 +121,33 @@ public final class InProcessCluster implements AutoCloseable {
                         .replace(":" + getHttpPort(1), ":" + getHttpPort(nodeId))
                         .replace(
                                 "nodes:\n",
-                                "join: true\nnodes:\n  - {id: %d, zone: %s, address: \"127.0.0.1:%d\"}\n"
+                                "nodes:\n  - {id: %d, zone: %s, address: \"127.0.0.1:%d\"}\n"
                                         .formatted(nodeId, node.zone(), node.port())));
         return node;
     }
 
+    /** Makes the nodes wait for {@code velocity cluster init} when they first start. */
+    public void disableFounding() {
+        foundedNodeIds.addAll(NODE_IDS);
+    }
+
+    /** Gives a new node from 1 to 3 what {@code velocity cluster init} would, so that it can start without its peers. */
+    public void foundNode(int nodeId) throws IOException {
+        if (!NODE_IDS.contains(nodeId) || !foundedNodeIds.add(nodeId)) {
+            return;
+        }
+        NodeConfig config = NodeConfig.load(getConfigFile(nodeId));
+        if (!Files.exists(config.dataDirectory().resolve("identity"))) {
+            try (DataDirectory data = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
+                FounderDisk disk = new FounderDisk(config, data);
+                disk.prepareFounding();
+                disk.storeFirstState(config.createInitialMetadata());
+            }
+        }
+    }
+
     public void startNode(int nodeId) throws IOException {
+        foundNode(nodeId);
         nodes.put(nodeId, Node.start(getConfigFile(nodeId)));
     }
 

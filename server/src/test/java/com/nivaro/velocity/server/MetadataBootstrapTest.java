@@ -14,7 +14,7 @@ final class MetadataBootstrapTest {
     void refusesToStartInAnotherZone(@TempDir Path directory) throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             Path configFile = cluster.getConfigFile(1);
-            Node.start(configFile).close();
+            cluster.foundNode(1);
             Files.writeString(configFile, Files.readString(configFile).replace("zone: a", "zone: d"));
             assertThatThrownBy(() -> Node.start(configFile).close())
                     .isInstanceOf(ConfigException.class)

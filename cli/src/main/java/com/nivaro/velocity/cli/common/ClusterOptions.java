@@ -3,6 +3,7 @@ package com.nivaro.velocity.cli.common;
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -68,12 +69,15 @@ public final class ClusterOptions {
     }
 
     public VelocityClient connectClient(Duration timeout) {
+        return createClientBuilder(timeout).connect();
+    }
+
+    public VelocityClientBuilder createClientBuilder(Duration timeout) {
         return VelocityClient.builder()
                 .servers(getServers())
                 .tls(createClientTls())
                 .credential(createCredential())
-                .timeout(timeout)
-                .connect();
+                .timeout(timeout);
     }
 
     /** Returns null with {@code --servers}. */

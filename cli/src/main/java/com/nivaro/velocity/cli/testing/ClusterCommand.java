@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli.testing;
 
+import com.nivaro.velocity.cli.admin.InitCommand;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.testkit.cluster.ClusterSettings;
@@ -19,7 +20,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** {@code velocity cluster}. */
-@Command(name = "cluster", description = "Run a cluster of local processes, and inject network faults into it.")
+@Command(
+        name = "cluster",
+        description = "Initialize a cluster, or run one of local processes and inject network faults into it.",
+        subcommands = InitCommand.class)
 public final class ClusterCommand {
     static final Duration DEFAULT_ZONE_ROUND_TRIP = Duration.ofMillis(2);
 

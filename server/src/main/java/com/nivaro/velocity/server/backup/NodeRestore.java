@@ -4,6 +4,8 @@ import com.nivaro.velocity.engine.RestoredCheckpoint;
 import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.RestoredReplicas;
 import com.nivaro.velocity.server.config.ConfigException;
@@ -118,9 +120,6 @@ public final class NodeRestore {
                     .formatted(catalog.getPartitionCount(), config.layout().getPartitionCount()));
         }
         settings.requireMatch(config, schema);
-        if (config.joins()) {
-            throw new ConfigException("a restore makes a new cluster, so the configuration must not have join: true");
-        }
         UUID clusterId = config.layout().getClusterId();
         if (clusterId.equals(catalog.clusterId())
                 || (clusterId.getLeastSignificantBits() & CLUSTER_ID_SUFFIX_MASK) != getClusterIdSuffix()) {
@@ -183,6 +182,9 @@ public final class NodeRestore {
             partitions.forEach((partition, stored) -> RestoredReplicas.initializeLog(
                     shard.openPartition(partition),
                     Objects.requireNonNull(stored.store().getCheckpoint()).point()));
+            if (config.layout().hasReplica(ClusterLayout.METADATA_PARTITION, config.nodeId())) {
+                shard.openPartition(ClusterLayout.METADATA_PARTITION).saveHardState(FoundingReplicas.encodeHardState());
+            }
             shard.submitBatch();
         }
         // Without its marker, the node compares its disk with those of its peers when it starts.

@@ -24,11 +24,9 @@ import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
  * The settings of one node, as {@code docs/configuration.md} describes them.
  *
  * @param layout the map of a new cluster with the configured nodes; the one in effect is in the node's metadata
- * @param joins whether the node must get its first map from another node
  */
 public record NodeConfig(
         ClusterLayout layout,
-        boolean joins,
         int nodeId,
         Path dataDirectory,
         Schema schema,
@@ -53,7 +51,7 @@ public record NodeConfig(
             "schema",
             "partition_count",
             "nodes",
-            "join",
+            "join", // Ignored: files written for 0.1.0 have it.
             "listen_address",
             "http_address",
             "tls",
@@ -87,7 +85,6 @@ public record NodeConfig(
         Schema schema = Schema.parse(schemaText, schemaFile.toString());
         return new NodeConfig(
                 layout,
-                root.hasKey("join") && root.getBoolean("join"),
                 nodeId,
                 file.toAbsolutePath().resolveSibling(root.getString("data_directory")),
                 schema,

@@ -47,6 +47,16 @@ public final class NodeMetrics {
                         "read", shardMetrics, Operation.READ_AGGREGATES, Operation.READ_EVENT, Operation.READ_STATE));
     }
 
+    /** Registers the metrics of a node that has no cluster map yet. */
+    public static void registerEmptyNode(MetricsRegistry registry) {
+        MultiCollector collector = () -> {
+            SnapshotBuilder builder = new SnapshotBuilder();
+            addWaitingGauge(builder, true);
+            return builder.buildSnapshots();
+        };
+        registry.getPrometheusRegistry().register(collector);
+    }
+
     public void registerCollectors(MetricsRegistry registry) {
         MultiCollector collector = this::collectMetrics;
         registry.getPrometheusRegistry().register(collector);
@@ -69,6 +79,7 @@ public final class NodeMetrics {
 
     private MetricSnapshots collectMetrics() {
         SnapshotBuilder builder = new SnapshotBuilder();
+        addWaitingGauge(builder, false);
         addClusterMetrics(builder);
         addResourceMetrics(builder);
         List<CompletableFuture<Optional<ShardGauges>>> answers = shards.stream()
@@ -80,6 +91,13 @@ public final class NodeMetrics {
                 builder,
                 answers.stream().flatMap(answer -> answer.join().stream()).toList());
         return builder.buildSnapshots();
+    }
+
+    private static void addWaitingGauge(SnapshotBuilder builder, boolean isWaiting) {
+        builder.addGauge(
+                "velocity_waiting_for_cluster_map",
+                "1 while this node has no data, and waits for a peer or for the cluster's initialization.",
+                isWaiting ? 1 : 0);
     }
 
     private void addClusterMetrics(SnapshotBuilder builder) {

@@ -10,36 +10,29 @@ import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.SequencedSet;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
-import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Accepts connections, completes their TLS handshake, reads their HELLO, and hands each to its shard's thread or to a checkpoint transfer. */
+/** Accepts connections, completes their TLS handshake, reads their HELLO, and passes each to a router. */
 public final class Acceptor implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Acceptor.class);
     private static final long HELLO_TIMEOUT_SECONDS = 10;
@@ -50,16 +43,8 @@ public final class Acceptor implements AutoCloseable {
     private static final int MIN_READ_BYTES = 2 << 10;
     private static final int MAX_READ_BYTES = 128 << 10;
 
-    /** Bounds how long one connection can delay the others, and the shard's timers. */
-    private static final int CLIENT_READS_PER_ITERATION = 1;
-
-    private static final int PEER_READS_PER_ITERATION = 16;
-
     private final NetworkContext context;
-    private final List<ShardThread> shards;
-    private final MetadataThread metadata;
-    private final Consumer<ChannelStreams> transferHandler;
-    private final Function<ByteReader, Consumer<ChannelStreams>> backupAuthorizer;
+    private final ConnectionRouter router;
     private final EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"));
     private final int maxClientCount = computeMaxClientCount();
     private final AtomicInteger clientCount = new AtomicInteger();
@@ -70,18 +55,9 @@ public final class Acceptor implements AutoCloseable {
 
     private long nextRefusalLogNanos = System.nanoTime();
 
-    /** {@code transferHandler} must not block, and closes the streams when it is done. {@code backupAuthorizer} reads the rest of HELLO, and returns such a handler or throws. */
-    public Acceptor(
-            NetworkContext context,
-            List<ShardThread> shards,
-            MetadataThread metadata,
-            Consumer<ChannelStreams> transferHandler,
-            Function<ByteReader, Consumer<ChannelStreams>> backupAuthorizer) {
-        this.backupAuthorizer = backupAuthorizer;
+    public Acceptor(NetworkContext context, ConnectionRouter router) {
         this.context = context;
-        this.shards = shards;
-        this.metadata = metadata;
-        this.transferHandler = transferHandler;
+        this.router = router;
     }
 
     public void startListening() throws IOException {
@@ -156,7 +132,8 @@ public final class Acceptor implements AutoCloseable {
                 return;
             }
             try {
-                routeConnection(Hello.read(frame), frame);
+                router.routeConnection(
+                        Hello.read(frame), frame, new IncomingConnection(context, this, this::admitClient));
             } catch (VelocityException exception) {
                 refuseConnection(exception.getCode(), String.valueOf(exception.getMessage()));
             }
@@ -177,56 +154,6 @@ public final class Acceptor implements AutoCloseable {
             logRefusal(description);
         }
 
-        private void routeConnection(Hello hello, ByteReader rest) {
-            ShardThread shard = shards.get(hello.shardIndex() % shards.size());
-            switch (hello.role()) {
-                case CLIENT -> {
-                    Caller caller = context.security()
-                            .authenticateCaller(
-                                    rest.hasRemaining() ? rest.readString() : null,
-                                    channel.remoteAddress(),
-                                    "binary:HELLO");
-                    admitClient();
-                    releaseChannel(CLIENT_READS_PER_ITERATION, () -> shard.adoptClient(channel, frames, caller));
-                }
-                case PEER -> {
-                    int nodeId = authenticateNode(hello, rest);
-                    releaseChannel(
-                            PEER_READS_PER_ITERATION,
-                            hello.shardIndex() == MetadataThread.SHARD_INDEX
-                                    ? () -> metadata.adoptPeer(channel, frames, nodeId)
-                                    : () -> shard.adoptPeer(channel, frames, nodeId, hello.shardIndex()));
-                }
-                case METADATA_COPY -> {
-                    authenticateNode(hello, rest);
-                    ByteWriter answer = new ByteWriter();
-                    MetadataRequests.writeAnswer(answer, 0, context.view()::writeState);
-                    channel.writeAndFlush(Unpooled.wrappedBuffer(answer.toByteArray()))
-                            .addListener(ChannelFutureListener.CLOSE);
-                }
-                case CHECKPOINT_TRANSFER -> {
-                    authenticateNode(hello, rest);
-                    startTransfer(transferHandler);
-                }
-                case BACKUP -> startTransfer(backupAuthorizer.apply(rest));
-            }
-        }
-
-        private void startTransfer(Consumer<ChannelStreams> handler) {
-            ChannelStreams streams = new ChannelStreams(channel, frames.takeRemainingBytes());
-            channel.pipeline().replace(this, null, streams.createHandler());
-            Sockets.sendBuffer(channel, NodeHello.createAcceptance());
-            handler.accept(streams);
-        }
-
-        private int authenticateNode(Hello hello, ByteReader rest) {
-            int nodeId = context.hello().verifySender(hello.role(), rest);
-            if (context.tls() != null) {
-                NodeTls.requireNodeCertificate(channel, context.view().getKnownNode(nodeId));
-            }
-            return nodeId;
-        }
-
         private void admitClient() {
             if (clientCount.get() >= maxClientCount) {
                 throw new VelocityException(
@@ -234,19 +161,6 @@ public final class Acceptor implements AutoCloseable {
             }
             clientCount.incrementAndGet();
             channel.closeFuture().addListener(closed -> clientCount.decrementAndGet());
-        }
-
-        private void releaseChannel(int readsPerIteration, Runnable adoption) {
-            channel.config()
-                    .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
-                    .maxMessagesPerRead(readsPerIteration);
-            channel.deregister().addListener(deregistered -> {
-                if (channel.isActive()) {
-                    // Until now this handler buffered the further TLS records of the read that held HELLO.
-                    channel.pipeline().remove(this);
-                    adoption.run();
-                }
-            });
         }
 
         private void logRefusal(String message) {

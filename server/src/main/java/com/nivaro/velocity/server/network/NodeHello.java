@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * The handshake between two nodes. {@link Hello} is followed by the sender's id, the id of the node it expects, its
@@ -34,27 +35,27 @@ public final class NodeHello {
     }
 
     public ByteWriter createFrame(Hello hello, int targetNodeId) {
+        return createFrame(hello, targetNodeId, _ -> {});
+    }
+
+    /** As {@link #createFrame(Hello, int)}, with a request at the end of the frame. */
+    public ByteWriter createFrame(Hello hello, int targetNodeId, Consumer<ByteWriter> requestEncoder) {
         ByteWriter writer = new ByteWriter();
         int prefixOffset = FrameType.HELLO.beginFrame(writer);
         hello.write(writer);
         writer.writeVarLong(config.nodeId()).writeVarLong(targetNodeId).writeSizedBytes(fingerprint);
-        writer.writeInt(computeFounderChecksum()).endLengthPrefix(prefixOffset);
+        requestEncoder.accept(writer.writeInt(computeFounderChecksum()));
+        writer.endLengthPrefix(prefixOffset);
         return writer;
     }
 
     /** Throws {@link MalformedDataException}, with the other node's reason, unless {@code answer} accepts. */
     public static void requireAcceptance(ByteReader answer) {
-        if (readStatus(answer) != Responses.STATUS_OK) {
-            throw new MalformedDataException("refused: " + answer.readString());
+        try {
+            Responses.readHelloAnswer(answer);
+        } catch (VelocityException refusal) {
+            throw new MalformedDataException("refused: " + refusal.getMessage());
         }
-    }
-
-    /** Returns {@link Responses#STATUS_OK} or the wire code of a refusal. */
-    public static int readStatus(ByteReader answer) {
-        if (FrameType.read(answer) != FrameType.RESPONSE || answer.readVarLong() != 0) {
-            throw new MalformedDataException("expected the answer to HELLO");
-        }
-        return answer.readByte();
     }
 
     static ByteWriter createAcceptance() {
@@ -63,8 +64,8 @@ public final class NodeHello {
         return writer;
     }
 
-    /** Reads what follows {@link Hello} and returns the sender's id, if it is another node of this cluster. */
-    int verifySender(Hello.Role role, ByteReader frame) {
+    /** Reads what follows {@link Hello} and returns the sender's id, if it has this cluster's settings. */
+    public int verifyCluster(ByteReader frame) {
         int senderId = frame.readVarInt();
         int targetId = frame.readVarInt();
         if (!Arrays.equals(frame.readSizedBytes(), fingerprint)) {
@@ -79,6 +80,12 @@ public final class NodeHello {
                     "node %d expected node %d at the address of node %d"
                             .formatted(senderId, targetId, config.nodeId()));
         }
+        return senderId;
+    }
+
+    /** As {@link #verifyCluster}, and requires that the sender is a member. */
+    int verifySender(Hello.Role role, ByteReader frame) {
+        int senderId = verifyCluster(frame);
         if (view.getLayout().findNode(senderId) == null) {
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
@@ -89,8 +96,8 @@ public final class NodeHello {
         if (frame.readInt() != computeFounderChecksum() && role != Hello.Role.METADATA_COPY) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    ("nodes %d and %d were first started with different node ids or zones in nodes, or with different schemas; empty the data_directory "
-                                    + "of the node that was wrong, and start it with join: true")
+                    ("nodes %d and %d differ in the node ids, zones or schema that they first started with, or stem from different runs of `velocity cluster init`; "
+                                    + "correct the configuration of the wrong node, and empty its data_directory")
                             .formatted(senderId, config.nodeId()));
         }
         return senderId;

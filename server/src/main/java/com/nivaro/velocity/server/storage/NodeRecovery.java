@@ -67,6 +67,12 @@ public final class NodeRecovery {
                     new CheckpointPosition(
                             metadata.point().index(), metadata.point().epoch()));
         }
+        return openLog(config, directory, positions);
+    }
+
+    /** Opens the log of the groups in {@code positions}, which holds the position of each one's checkpoint. */
+    public static WriteAheadLog openLog(NodeConfig config, Path directory, Map<Integer, CheckpointPosition> positions)
+            throws IOException {
         WalOptions options = new WalOptions(
                 directory,
                 MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()),

@@ -38,14 +38,12 @@ final class ProductionConfigTest {
                 loadConfig(template.replace(PLACEHOLDER, UUID.randomUUID().toString()));
         assertThat(config.tlsFiles()).isNotNull();
         assertThat(config.security().credentialsFile()).isEqualTo(directory.resolve("credentials"));
-        assertThat(config.joins()).isFalse();
     }
 
     @Test
     void acceptsEverySettingThatIsCommentedOut() throws IOException {
         NodeConfig config = loadConfig(
                 template.replace(PLACEHOLDER, UUID.randomUUID().toString()).replaceAll("(?m)^#(?=\\w)", ""));
-        assertThat(config.joins()).isTrue();
         assertThat(config.pinsThreads()).isTrue();
         assertThat(config.memoryBudgetBytes()).isEqualTo(16L << 30);
     }

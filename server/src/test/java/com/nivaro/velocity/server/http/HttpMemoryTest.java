@@ -45,6 +45,7 @@ class HttpMemoryTest {
                 "POST", BATCH, "{'events':[%s]}".formatted(String.join(",", Collections.nCopies(eventCount, event))));
         try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
             Path logFile = directory.resolve("node.log");
+            cluster.foundNode(1);
             Process node = startNode(cluster.getConfigFile(1), logFile);
             try (ExecutorService senders = Executors.newFixedThreadPool(SENDER_COUNT)) {
                 InProcessCluster.waitUntil("the node accepts a batch", () -> isClusterKnown(cluster));

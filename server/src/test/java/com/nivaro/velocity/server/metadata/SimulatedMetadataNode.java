@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.LogEntry;
 import com.nivaro.velocity.raft.LogStorage;
 import com.nivaro.velocity.raft.RecoveredLog;
@@ -27,7 +28,7 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     private final Consumer<MetadataState> stateObserver;
     private final TreeMap<Long, LogEntry> entries = new TreeMap<>();
     private final List<Runnable> pendingWrites = new ArrayList<>();
-    private byte[] hardState = {};
+    private byte[] hardState = FoundingReplicas.encodeHardState();
     private boolean isVerified;
     private long writeSequence;
 

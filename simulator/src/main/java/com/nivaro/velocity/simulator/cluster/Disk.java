@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator.cluster;
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RecoveredLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -51,7 +52,9 @@ public final class Disk {
         markedVerified = new boolean[partitionCount];
         awaitsRepair = new boolean[partitionCount];
         files = new ArrayList<>(createEmptyFiles());
-        backup = new Backup(0, layout, createEmptyFiles());
+        listHeldPartitions()
+                .forEach(partition -> getFiles(partition).saveHardState(FoundingReplicas.encodeHardState()));
+        takeBackup();
         markForRepair();
     }
 

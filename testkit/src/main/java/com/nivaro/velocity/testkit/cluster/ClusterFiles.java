@@ -4,6 +4,7 @@ import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.nivaro.velocity.testkit.os.Directories;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,6 +36,19 @@ record ClusterFiles(Path directory) {
 
     boolean hasState() {
         return Files.exists(getStateFile());
+    }
+
+    /** Returns whether the directory is new, so that its nodes still need {@code velocity cluster init}. */
+    boolean needsInitialization() {
+        return Files.exists(getInitializationFile());
+    }
+
+    void setNeedsInitialization(boolean isNeeded) {
+        if (isNeeded) {
+            replaceFile(getInitializationFile(), "");
+        } else {
+            Directories.deleteTree(getInitializationFile());
+        }
     }
 
     LocalAuthority getAuthority() {
@@ -86,7 +100,6 @@ record ClusterFiles(Path directory) {
         editNodeConfig(node, config -> {
             config.put("cluster_id", state.plan().clusterId().toString())
                     .put("node_id", node.id())
-                    .put("join", state.hasChangedMembers())
                     .put("data_directory", "data")
                     .put("schema", "../" + SCHEMA_FILE_NAME)
                     .put("partition_count", state.plan().partitionCount())
@@ -162,6 +175,10 @@ record ClusterFiles(Path directory) {
                 throw new UncheckedIOException(exception);
             }
         }
+    }
+
+    private Path getInitializationFile() {
+        return directory.resolve("needs-init");
     }
 
     private Path getStateFile() {

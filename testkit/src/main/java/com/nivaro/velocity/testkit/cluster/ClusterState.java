@@ -12,10 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The contents of {@code cluster.json}.
  *
  * @param lab the latest zone lab, which may have stopped; null on loopback
- * @param hasChangedMembers whether a node has been added or removed, after which none may found the cluster again
  */
 public record ClusterState(
-        List<LocalNode> nodes, ClusterPlan plan, @Nullable ZoneLab lab, boolean hasChangedMembers) {
+        List<LocalNode> nodes, ClusterPlan plan, @Nullable ZoneLab lab) {
     /** Returns the state of a new cluster. Nodes are assigned to the zones in turn. */
     static ClusterState createState(Path directory, ClusterPlan plan, @Nullable ZoneLab lab) {
         List<LocalNode> nodes = IntStream.rangeClosed(1, plan.nodeCount())
@@ -27,7 +26,7 @@ public record ClusterState(
                         LabTopology.ZONES.get((nodeId - 1) % LabTopology.ZONES.size()),
                         ""))
                 .toList();
-        return new ClusterState(nodes, plan, lab, false).withSettings(directory, plan, lab);
+        return new ClusterState(nodes, plan, lab).withSettings(directory, plan, lab);
     }
 
     static LocalNode createNode(
@@ -65,17 +64,17 @@ public record ClusterState(
                         newPlan.getNodeCpus(nodes.indexOf(node) + 1, allowedCpus)
                                 .formatList()))
                 .toList();
-        return new ClusterState(newNodes, newPlan, newLab, hasChangedMembers);
+        return new ClusterState(newNodes, newPlan, newLab);
     }
 
     ClusterState withMembers(List<LocalNode> newNodes) {
-        return new ClusterState(newNodes, plan.withNodeCount(newNodes.size()), lab, true);
+        return new ClusterState(newNodes, plan.withNodeCount(newNodes.size()), lab);
     }
 
     ClusterState withPid(int nodeId, long pid) {
         List<LocalNode> newNodes = nodes.stream()
                 .map(node -> node.id() == nodeId ? node.withPid(pid) : node)
                 .toList();
-        return new ClusterState(newNodes, plan, lab, hasChangedMembers);
+        return new ClusterState(newNodes, plan, lab);
     }
 }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.cluster;
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.testkit.lab.LabOptions;
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
@@ -68,6 +69,10 @@ public final class LocalCluster {
                 launcher.launchUnlessRunning(node.id());
             }
         });
+        if (files.needsInitialization()) {
+            launcher.initializeCluster(getNodes(), createClientBuilder());
+            files.setNeedsInitialization(false);
+        }
         waitUntilServing();
         int missingCount =
                 Objects.requireNonNullElse(settings.nodeCount(), 0) - getNodes().size();
@@ -157,7 +162,7 @@ public final class LocalCluster {
 
     /** Deletes the tmpfs marker of a node that is not running, as a reboot of its machine would. */
     public void deleteMarker(int nodeId) {
-        String name = "velocity-%s-%d.marker"
+        String name = "velocity-%s-%s.marker"
                 .formatted(getState().plan().clusterId(), getStoppedNode(nodeId).id());
         Directories.deleteTree(Path.of("/dev/shm", name));
     }
@@ -222,12 +227,7 @@ public final class LocalCluster {
 
     /** Returns an operator's client, which no cut in a zone lab affects. */
     public VelocityClient connectClient(Duration timeout) {
-        return VelocityClient.builder()
-                .servers(getServers())
-                .tls(createClientTls())
-                .credential(createCredential())
-                .timeout(timeout)
-                .connect();
+        return createClientBuilder().timeout(timeout).connect();
     }
 
     LocalMembership getMembership() {
@@ -266,6 +266,13 @@ public final class LocalCluster {
         return getState().plan().getRemainingCpus(CpuSet.getAllowedCpus());
     }
 
+    private VelocityClientBuilder createClientBuilder() {
+        return VelocityClient.builder()
+                .servers(getServers())
+                .tls(createClientTls())
+                .credential(createCredential());
+    }
+
     private void prepareCluster(ClusterSettings settings) {
         ClusterState previous = files.hasState() ? getState() : null;
         ClusterPlan plan = previous == null
@@ -274,6 +281,7 @@ public final class LocalCluster {
         files.installSchema(settings.schemaFile(), installation.getDefaultSchema());
         if (previous == null) {
             files.getSecrets().createSecretIfAbsent();
+            files.setNeedsInitialization(true);
         } else {
             boolean hasRunningNode =
                     previous.nodes().stream().anyMatch(node -> node.getProcess().isRunning());

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.testkit.cluster;
 
+import com.nivaro.velocity.client.VelocityClientBuilder;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
 import com.nivaro.velocity.testkit.os.Polling;
@@ -12,6 +14,8 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Starts the node processes of a local cluster, and waits until they serve. Thread-safe. */
 final class NodeLauncher {
     static final Duration SERVING_TIMEOUT = Duration.ofMinutes(2);
+
+    private static final Duration INITIALIZATION_ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
 
     private final ClusterFiles files;
     private final Installation installation;
@@ -40,14 +44,26 @@ final class NodeLauncher {
         files.writeState(state.withPid(nodeId, DetachedProcess.startProcess(command, node.getLogFile())));
     }
 
+    /** Runs {@code velocity cluster init} through {@code client}, once all {@code nodes} listen. */
+    void initializeCluster(List<LocalNode> nodes, VelocityClientBuilder client) {
+        long deadlineNanos = System.nanoTime() + SERVING_TIMEOUT.toNanos();
+        while (true) {
+            requireRunning(nodes);
+            try {
+                client.timeout(INITIALIZATION_ATTEMPT_TIMEOUT).initializeCluster();
+                return;
+            } catch (VelocityException failure) {
+                if (!failure.isRetryable() || System.nanoTime() - deadlineNanos > 0) {
+                    throw failure;
+                }
+            }
+        }
+    }
+
     void waitUntilServing(List<LocalNode> nodes, ReadinessProbe probe) {
         List<LocalNode> pendingNodes = new ArrayList<>(nodes);
         boolean allServe = Polling.waitUntil(SERVING_TIMEOUT, () -> {
-            for (LocalNode node : nodes) {
-                if (!node.getProcess().isRunning()) {
-                    throw new IllegalStateException(describeNodeFailure(node, "exited"));
-                }
-            }
+            requireRunning(nodes);
             pendingNodes.removeIf(probe::isServing);
             return pendingNodes.isEmpty();
         });
@@ -55,6 +71,14 @@ final class NodeLauncher {
             throw new IllegalStateException(describeNodeFailure(
                     pendingNodes.getFirst(),
                     "does not serve after %d s (see `velocity status`)".formatted(SERVING_TIMEOUT.toSeconds())));
+        }
+    }
+
+    private void requireRunning(List<LocalNode> nodes) {
+        for (LocalNode node : nodes) {
+            if (!node.getProcess().isRunning()) {
+                throw new IllegalStateException(describeNodeFailure(node, "exited"));
+            }
         }
     }
 

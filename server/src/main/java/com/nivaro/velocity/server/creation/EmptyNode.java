@@ -1,0 +1,165 @@
+package com.nivaro.velocity.server.creation;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.metadata.MetadataSnapshot;
+import com.nivaro.velocity.server.network.ConnectionRouter;
+import com.nivaro.velocity.server.network.IncomingConnection;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Answers the binary port while the node has no cluster map: it takes part in {@link ClusterCreation}, and tells every
+ * other caller why it waits. Thread-safe.
+ */
+public final class EmptyNode implements ConnectionRouter {
+    private static final Logger LOGGER = LoggerFactory.getLogger(EmptyNode.class);
+    private static final int MAX_QUEUED_REQUESTS = 16;
+
+    private final NodeConfig config;
+    private final FounderDisk disk;
+    private final NodeCalls calls;
+    private final SecureRandom random = new SecureRandom();
+    private final long incarnation = random.nextLong();
+    private final BlockingQueue<IncomingConnection> initializationRequests =
+            new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
+    private boolean knowsCluster;
+    private @Nullable MetadataSnapshot snapshot;
+
+    public EmptyNode(FounderDisk disk, NodeCalls calls) {
+        this.disk = disk;
+        this.calls = calls;
+        config = disk.config();
+        knowsCluster = disk.hasData();
+    }
+
+    /** Returns the durable first map, once there is one. */
+    public synchronized @Nullable MetadataSnapshot getSnapshot() {
+        return snapshot;
+    }
+
+    /** Stores {@code state} as the first map, unless there is one. */
+    public synchronized void adoptState(MetadataState state) throws IOException {
+        if (snapshot == null) {
+            snapshot = disk.storeFirstState(state);
+            knowsCluster = true;
+        }
+    }
+
+    /** Records evidence that the cluster exists, after which this process refuses to found another. */
+    public synchronized void recordExistingCluster() {
+        knowsCluster = true;
+    }
+
+    public synchronized String describeProblem() {
+        return knowsCluster
+                ? "node %s waits for the cluster map; start a member of the cluster, and list it in nodes"
+                        .formatted(config.nodeId())
+                : ("node %s has no data, and waits for a node that has. If the cluster is new, run `velocity cluster"
+                                + " init`; if all its disks are lost, run `velocity restore`")
+                        .formatted(config.nodeId());
+    }
+
+    /** Runs one request of {@code velocity cluster init}, if it arrives within {@code timeout}. */
+    public void serveInitialization(Duration timeout) throws InterruptedException {
+        IncomingConnection request = initializationRequests.poll(timeout.toNanos(), TimeUnit.NANOSECONDS);
+        if (request != null) {
+            try {
+                boolean isCreated = new ClusterCreation(config.layout().getNodes(), this::sendStep).createCluster();
+                request.sendAnswer(writer -> writer.writeBoolean(isCreated));
+            } catch (VelocityException failure) {
+                request.sendRefusal(failure);
+            }
+        }
+    }
+
+    @Override
+    public void routeConnection(Hello hello, ByteReader rest, IncomingConnection connection) {
+        switch (hello.role()) {
+            case INITIALIZATION -> {
+                connection.authorizeInitialization(rest);
+                if (!initializationRequests.offer(connection)) {
+                    throw new VelocityException(
+                            ErrorCode.OVERLOADED, "%s initializations are waiting".formatted(MAX_QUEUED_REQUESTS));
+                }
+            }
+            case FOUNDING -> {
+                if (hasClusterEvidence()) {
+                    connection.sendRefusal(IncomingConnection.createClusterExistsError());
+                } else {
+                    connection.authenticateNode(hello, rest);
+                    runStep(FoundingStep.read(rest));
+                    connection.sendAnswer(writer -> writer.writeLong(incarnation));
+                }
+            }
+            case PEER -> {
+                // The sender may have joined after this node's configuration was written.
+                calls.hello().verifyCluster(rest);
+                recordExistingCluster();
+                connection.closeConnection();
+            }
+            case METADATA_COPY -> {
+                MetadataSnapshot stored = getSnapshot();
+                if (stored == null) {
+                    connection.sendRefusal(createWaitingError());
+                } else {
+                    connection.authenticateNode(hello, rest);
+                    connection.sendAnswer(stored.state()::write);
+                }
+            }
+            case CLIENT, CHECKPOINT_TRANSFER, BACKUP -> connection.sendRefusal(createWaitingError());
+        }
+    }
+
+    private synchronized boolean hasClusterEvidence() {
+        return knowsCluster;
+    }
+
+    private VelocityException createWaitingError() {
+        return new VelocityException(ErrorCode.NO_QUORUM, describeProblem());
+    }
+
+    private long sendStep(NodeAddress node, FoundingStep step) {
+        if (node.id() != config.nodeId()) {
+            return calls.sendStep(node, step);
+        }
+        runStep(step);
+        return incarnation;
+    }
+
+    private synchronized void runStep(FoundingStep step) {
+        if (knowsCluster) {
+            throw IncomingConnection.createClusterExistsError();
+        }
+        if (step.kind() != FoundingStep.Kind.INSPECT && step.incarnation() != incarnation) {
+            throw new VelocityException(ErrorCode.NO_QUORUM, "node %s has restarted".formatted(config.nodeId()));
+        }
+        try {
+            switch (step.kind()) {
+                case INSPECT -> {}
+                case PREPARE -> disk.prepareFounding();
+                case COMMIT -> {
+                    // The random checksum makes the disks of an earlier cluster with this cluster_id incompatible.
+                    adoptState(config.createInitialMetadata().withFounderChecksum(random.nextInt()));
+                    LOGGER.info("node {} has created the cluster", config.nodeId());
+                }
+            }
+        } catch (IOException failure) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM,
+                    "node %s cannot write to its data_directory: %s".formatted(config.nodeId(), failure));
+        }
+    }
+}

@@ -1,0 +1,81 @@
+package com.nivaro.velocity.server.creation;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.network.NodeHello;
+import com.nivaro.velocity.server.network.NodeSocket;
+import com.nivaro.velocity.server.tls.NodeTls;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.channels.SocketChannel;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Blocking requests of a node that has no cluster map, one per connection. Each throws {@link VelocityException} with
+ * the other node's refusal, or with {@code NO_QUORUM} if it does not answer.
+ */
+public record NodeCalls(NodeHello hello, @Nullable NodeTls tls) {
+    private static final int FETCH_TIMEOUT_MILLIS = 1000;
+
+    /** A step syncs files. */
+    private static final int STEP_TIMEOUT_MILLIS = 10_000;
+
+    private static final int MAX_ANSWER_BYTES = 8 << 20;
+
+    /** Runs {@code call} for all {@code nodes} in parallel, and returns the completed results in their order. */
+    public static <T> Map<NodeAddress, CompletableFuture<T>> callNodes(
+            List<NodeAddress> nodes, Function<NodeAddress, T> call) {
+        Map<NodeAddress, CompletableFuture<T>> results = new LinkedHashMap<>();
+        try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+            nodes.forEach(node -> results.put(node, CompletableFuture.supplyAsync(() -> call.apply(node), executor)));
+        }
+        return results;
+    }
+
+    public MetadataState fetchState(NodeAddress node) {
+        return sendRequest(node, Hello.Role.METADATA_COPY, _ -> {}, FETCH_TIMEOUT_MILLIS, MetadataState::read);
+    }
+
+    /** Returns the incarnation of {@code node}, which is empty. */
+    public long sendStep(NodeAddress node, FoundingStep step) {
+        return sendRequest(node, Hello.Role.FOUNDING, step::write, STEP_TIMEOUT_MILLIS, ByteReader::readLong);
+    }
+
+    private <T> T sendRequest(
+            NodeAddress node,
+            Hello.Role role,
+            Consumer<ByteWriter> bodyEncoder,
+            int timeoutMillis,
+            Function<ByteReader, T> answerDecoder) {
+        InetSocketAddress address = new InetSocketAddress(node.host(), node.port());
+        try (SocketChannel channel = SocketChannel.open()) {
+            Socket socket = NodeSocket.connectChannel(channel, address, node, tls, timeoutMillis);
+            socket.getOutputStream()
+                    .write(hello.createFrame(new Hello(role, 0), node.id(), bodyEncoder)
+                            .toByteArray());
+            ByteReader answer = NodeSocket.readFrame(socket.getInputStream(), MAX_ANSWER_BYTES);
+            return answerDecoder.apply(Responses.readHelloAnswer(answer));
+        } catch (IOException | MalformedDataException failure) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM,
+                    "node %s at %s:%s does not answer: %s"
+                            .formatted(node.id(), node.host(), node.port(), failure.getMessage()));
+        }
+    }
+}

@@ -1,0 +1,113 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameBuffer;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.security.Access;
+import com.nivaro.velocity.server.security.Caller;
+import com.nivaro.velocity.server.security.Principal;
+import com.nivaro.velocity.server.tls.NodeTls;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** A connection whose HELLO has arrived. Any thread can answer or close it; the rest is for the acceptor's thread. */
+public final class IncomingConnection {
+    private static final String INITIALIZATION_OPERATION = "binary:INITIALIZATION";
+
+    private final NetworkContext context;
+    private final FrameHandler helloHandler;
+    private final Channel channel;
+    private final Runnable clientAdmission;
+
+    IncomingConnection(NetworkContext context, FrameHandler helloHandler, Runnable clientAdmission) {
+        this.context = context;
+        this.helloHandler = helloHandler;
+        this.clientAdmission = clientAdmission;
+        channel = helloHandler.channel;
+    }
+
+    /** Returns the refusal of a {@code FOUNDING} HELLO by a node that is not empty. */
+    public static VelocityException createClusterExistsError() {
+        return new VelocityException(ErrorCode.IDENTITY_CONFLICT, "the cluster exists");
+    }
+
+    /** Returns the id of the sender, or throws {@link VelocityException} unless it is a node of this cluster. */
+    public int authenticateNode(Hello hello, ByteReader rest) {
+        int nodeId = context.hello().verifySender(hello.role(), rest);
+        if (context.tls() != null) {
+            NodeTls.requireNodeCertificate(channel, context.view().getKnownNode(nodeId));
+        }
+        return nodeId;
+    }
+
+    /** Throws {@link VelocityException} unless {@code rest} holds the credential of an administrator. */
+    public void authorizeInitialization(ByteReader rest) {
+        Caller caller = authenticateCaller(rest, INITIALIZATION_OPERATION);
+        context.security()
+                .requireAccess(caller, Access.ADMINISTER_CLUSTER, Principal.ALL_STREAMS, INITIALIZATION_OPERATION);
+        context.security().recordAdminAction(caller, INITIALIZATION_OPERATION, "");
+    }
+
+    /** Answers the HELLO, and closes the connection. */
+    public void sendAnswer(Consumer<ByteWriter> bodyEncoder) {
+        ByteWriter answer = new ByteWriter();
+        MetadataRequests.writeAnswer(answer, 0, bodyEncoder);
+        sendLastFrame(answer);
+    }
+
+    /** Refuses the HELLO without a log record, and closes the connection. */
+    public void sendRefusal(VelocityException refusal) {
+        ByteWriter answer = new ByteWriter();
+        Responses.writeError(answer, 0, refusal.getCode(), String.valueOf(refusal.getMessage()));
+        sendLastFrame(answer);
+    }
+
+    public void closeConnection() {
+        channel.close();
+    }
+
+    /** Returns the authenticated caller, who counts against the node's limit of clients from now on. */
+    Caller admitClient(ByteReader rest) {
+        Caller caller = authenticateCaller(rest, "binary:HELLO");
+        clientAdmission.run();
+        return caller;
+    }
+
+    void startTransfer(Consumer<ChannelStreams> handler) {
+        ChannelStreams streams = new ChannelStreams(channel, helloHandler.frames.takeRemainingBytes());
+        channel.pipeline().replace(helloHandler, null, streams.createHandler());
+        Sockets.sendBuffer(channel, NodeHello.createAcceptance());
+        handler.accept(streams);
+    }
+
+    /** Takes the channel off the acceptor's loop, and passes it to {@code adoption} with its buffered input. */
+    void releaseChannel(int readsPerIteration, BiConsumer<Channel, FrameBuffer> adoption) {
+        channel.config()
+                .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
+                .maxMessagesPerRead(readsPerIteration);
+        channel.deregister().addListener(deregistered -> {
+            if (channel.isActive()) {
+                // Until now this handler buffered the further TLS records of the read that held HELLO.
+                channel.pipeline().remove(helloHandler);
+                adoption.accept(channel, helloHandler.frames);
+            }
+        });
+    }
+
+    private Caller authenticateCaller(ByteReader rest, String operation) {
+        return context.security()
+                .authenticateCaller(rest.hasRemaining() ? rest.readString() : null, channel.remoteAddress(), operation);
+    }
+
+    private void sendLastFrame(ByteWriter frame) {
+        channel.writeAndFlush(Unpooled.wrappedBuffer(frame.toByteArray())).addListener(ChannelFutureListener.CLOSE);
+    }
+}

@@ -1,0 +1,61 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.server.security.Caller;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Hands each connection of a running node to its shard's thread, to the metadata thread or to a file transfer.
+ *
+ * @param transferHandler must not block, and closes the streams when it is done
+ * @param backupAuthorizer reads the rest of HELLO, and returns such a handler or throws
+ */
+public record ShardRouter(
+        ClusterView view,
+        List<ShardThread> shards,
+        MetadataThread metadata,
+        Consumer<ChannelStreams> transferHandler,
+        Function<ByteReader, Consumer<ChannelStreams>> backupAuthorizer)
+        implements ConnectionRouter {
+    /** Bounds how long one connection can delay the others, and the shard's timers. */
+    private static final int CLIENT_READS_PER_ITERATION = 1;
+
+    private static final int PEER_READS_PER_ITERATION = 16;
+
+    @Override
+    public void routeConnection(Hello hello, ByteReader rest, IncomingConnection connection) {
+        ShardThread shard = shards.get(hello.shardIndex() % shards.size());
+        switch (hello.role()) {
+            case CLIENT -> {
+                Caller caller = connection.admitClient(rest);
+                connection.releaseChannel(
+                        CLIENT_READS_PER_ITERATION, (channel, frames) -> shard.adoptClient(channel, frames, caller));
+            }
+            case PEER -> {
+                int nodeId = connection.authenticateNode(hello, rest);
+                connection.releaseChannel(
+                        PEER_READS_PER_ITERATION,
+                        hello.shardIndex() == MetadataThread.SHARD_INDEX
+                                ? (channel, frames) -> metadata.adoptPeer(channel, frames, nodeId)
+                                : (channel, frames) -> shard.adoptPeer(channel, frames, nodeId, hello.shardIndex()));
+            }
+            case METADATA_COPY -> {
+                connection.authenticateNode(hello, rest);
+                connection.sendAnswer(view::writeState);
+            }
+            case FOUNDING -> connection.sendRefusal(IncomingConnection.createClusterExistsError());
+            case INITIALIZATION -> {
+                connection.authorizeInitialization(rest);
+                connection.sendAnswer(writer -> writer.writeBoolean(false));
+            }
+            case CHECKPOINT_TRANSFER -> {
+                connection.authenticateNode(hello, rest);
+                connection.startTransfer(transferHandler);
+            }
+            case BACKUP -> connection.startTransfer(backupAuthorizer.apply(rest));
+        }
+    }
+}
