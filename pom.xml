@@ -17,6 +17,7 @@
     <module>storage</module>
     <module>engine</module>
     <module>server</module>
+    <module>checker</module>
     <module>simulator</module>
     <module>testkit</module>
     <module>fuzz</module>

@@ -10,6 +10,11 @@
   <dependencies>
     <dependency>
       <groupId>com.nivaro.velocity</groupId>
+      <artifactId>velocity-checker</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.nivaro.velocity</groupId>
       <artifactId>velocity-engine</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -27,6 +27,7 @@ unusual_value_share: 0.02      # of such values; the others are the card's usual
 max_event_age: 300ms           # event times are uniformly up to this old,
 late_event_share: 0.005        # and this share of them
 max_late_event_age: 5s         # up to this old
+exclude_current_share: 0       # authorizations that ask for the values before their event; 0.25 in fault tests
 retry_share: 0.001             # authorizations that are sent again, through any zone
 max_retry_delay: 20ms          # after the first attempt, answered or not; also for replayed refunds
 

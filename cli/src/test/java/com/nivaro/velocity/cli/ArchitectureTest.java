@@ -40,7 +40,8 @@ class ArchitectureTest {
     @CsvSource({
         "protocol, protocol",
         "client, protocol",
-        "testkit, protocol client",
+        "checker, protocol",
+        "testkit, protocol client checker",
         "ingest, protocol client",
         "kafka, protocol client ingest",
         "raft, protocol",

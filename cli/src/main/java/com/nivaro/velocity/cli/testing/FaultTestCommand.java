@@ -56,6 +56,7 @@ public final class FaultTestCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, IOException {
+        workloadOptions.addDefault("exclude_current_share", "0.25");
         Workload workload = workloadOptions.loadWorkload(rate);
         List<FaultKind> kinds = faultNames.stream().map(FaultKind::parseName).toList();
         PrintStream progress = isJson ? System.err : System.out;

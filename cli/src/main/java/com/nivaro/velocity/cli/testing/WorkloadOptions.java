@@ -33,6 +33,11 @@ final class WorkloadOptions {
         return Workload.load(workloadFile, overrides);
     }
 
+    /** Sets a parameter that the command line has not set. */
+    void addDefault(String name, String value) {
+        overrides.putIfAbsent(name, value);
+    }
+
     private void addOverride(String name, @Nullable String value) {
         if (value != null) {
             overrides.put(name, value);

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.history;
 
+import com.nivaro.velocity.checker.ExcludingAnswer;
 import com.nivaro.velocity.testkit.history.RowTable.Column;
 import java.lang.foreign.Arena;
 import org.jspecify.annotations.Nullable;
@@ -9,12 +10,13 @@ public final class EventTable extends WriteTable {
     private static final Column CARD = LAST_SHARED_COLUMN.createNext(Integer.BYTES);
     private static final Column MERCHANT = CARD.createNext(Integer.BYTES);
     private static final Column RELATIVE_TIME_MILLIS = MERCHANT.createNext(Integer.BYTES);
+    private static final Column FIRST_AS_OF_MILLIS = RELATIVE_TIME_MILLIS.createNext(Long.BYTES);
 
     private final long originMillis;
     private final KeyNames names;
 
     EventTable(Arena arena, long originMillis, KeyNames names, ViolationLog violations) {
-        super(arena, RELATIVE_TIME_MILLIS, violations);
+        super(arena, FIRST_AS_OF_MILLIS, violations);
         this.originMillis = originMillis;
         this.names = names;
     }
@@ -40,6 +42,20 @@ public final class EventTable extends WriteTable {
         return originMillis + table.get(row, RELATIVE_TIME_MILLIS);
     }
 
+    /** Checks an answer against the event's other answers with {@code exclude_current}. */
+    public void checkExcludingAnswer(int row, ExcludingAnswer answer, boolean mayLackValues) {
+        synchronized (getLock(row)) {
+            String violation = answer.findViolation(table.get(row, FIRST_AS_OF_MILLIS), mayLackValues);
+            if (violation != null) {
+                violations.add(
+                        ViolationKind.REPLAY_MISMATCH,
+                        () -> "%s: %s %s".formatted(describeWrite(row), answer, violation));
+            } else if (answer.hasValues()) {
+                table.set(row, FIRST_AS_OF_MILLIS, answer.asOf());
+            }
+        }
+    }
+
     /** Checks a read of the event that was sent after its outcome was resolved; {@code null} means not found. */
     public void checkStoredEvent(int row, @Nullable StoredEvent stored) {
         if (stored == null) {
@@ -47,7 +63,7 @@ public final class EventTable extends WriteTable {
                 violations.add(ViolationKind.LOST_EVENT, () -> describeWrite(row) + " is not stored");
             }
         } else if (isRefused(row)) {
-            violations.add(ViolationKind.REFUSED_WRITE_APPLIED, () -> describeWrite(row) + " is stored as " + stored);
+            checkEffect(row, "stored as " + stored);
         } else if (!stored.position().equals(getPosition(row))
                 || stored.timeMillis() != getTimeMillis(row)
                 || stored.amount() != getAmount(row)

@@ -70,6 +70,7 @@ public final class History implements AutoCloseable {
             writes.streamRows()
                     .filter(writes::isUnresolved)
                     .forEach(row -> violations.add(ViolationKind.UNVERIFIED, () -> writes.describeWrite(row)));
+            writes.streamRows().filter(writes::isAcknowledged).forEach(row -> writes.checkEffect(row, "acknowledged"));
         }
         OrderChecker orderChecker = new OrderChecker(options, violations);
         List<AggregateChecker> aggregateCheckers = List.of(

@@ -57,7 +57,7 @@ public final class RefundTable extends WriteTable {
         Long previousOffset = lastFeedOffsetByPartition.put(
                 outcome.position().partition(), outcome.position().offset());
         if (isRefused(row)) {
-            reportFeedEntry(ViolationKind.REFUSED_WRITE_APPLIED, row, outcome, "is listed");
+            checkEffect(row, "listed in the outcome feed, as " + outcome);
         } else if (isInFeed(row)) {
             reportFeedEntry(ViolationKind.OUTCOME_FEED, row, outcome, "is listed again");
         } else if (!outcome.equals(getOutcome(row))) {

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.testkit.history;
 
+import com.nivaro.velocity.checker.CallResults;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.testkit.history.RowTable.Column;
 import java.lang.foreign.Arena;
@@ -8,10 +10,6 @@ import java.util.stream.IntStream;
 
 /** One row per write identity, which merges the results of all its attempts. Thread-safe. */
 public abstract sealed class WriteTable permits EventTable, RefundTable {
-    private static final int ACKNOWLEDGED = 1;
-    private static final int APPLIED = 2;
-    private static final int REFUSED = 4;
-    private static final int UNKNOWN = 8;
     private static final int LOCK_COUNT = 256;
 
     private static final Column FLAGS = Column.createFirst(Byte.BYTES);
@@ -49,9 +47,9 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
     }
 
     /** Records that one attempt failed, definitely or with an unknown outcome. */
-    public final void recordFailure(int row, boolean outcomeUnknown) {
+    public final void recordFailure(int row, ErrorCode code) {
         synchronized (getLock(row)) {
-            addFlags(row, outcomeUnknown ? UNKNOWN : REFUSED);
+            setResults(row, getResults(row).withError(code));
         }
     }
 
@@ -68,13 +66,16 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
                 table.set(row, EPOCH, position.epoch());
                 table.set(row, OFFSET, position.offset());
                 table.set(row, ACKNOWLEDGED_NANOS, receivedNanos);
-            } else if (!position.equals(getPosition(row)) || (!repeated && hasFlag(row, APPLIED))) {
+            } else if (!position.equals(getPosition(row))
+                    || (!repeated && getResults(row).isApplied())) {
                 violations.add(
                         ViolationKind.APPLIED_TWICE,
                         () -> "%s was acknowledged again at %s with repeated=%b, receivedNanos=%d"
                                 .formatted(describeWrite(row), position, repeated, receivedNanos));
             }
-            addFlags(row, repeated ? ACKNOWLEDGED : ACKNOWLEDGED | APPLIED);
+            // The client retries by itself, so a call that is answered as a repetition may have applied the write.
+            CallResults results = getResults(row).withAnswer(repeated);
+            setResults(row, repeated ? results.withLostAttempt() : results);
         }
     }
 
@@ -87,15 +88,15 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
     }
 
     public final boolean isAcknowledged(int row) {
-        return hasFlag(row, ACKNOWLEDGED);
+        return getResults(row).isAcknowledged();
     }
 
-    /** Returns whether every attempt was definitely refused. */
+    /** Returns whether the write can never take effect. */
     public final boolean isRefused(int row) {
-        return table.get(row, FLAGS) == REFUSED;
+        return getResults(row).isRefused();
     }
 
-    /** Returns whether the write must be retried to learn its outcome. A later refusal does not resolve it. */
+    /** Returns whether the write must be retried to learn its outcome. Of the refusals, only a conflict resolves it. */
     public final boolean isUnresolved(int row) {
         return !isAcknowledged(row) && !isRefused(row);
     }
@@ -109,7 +110,7 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
         return table.getInt(row, AMOUNT);
     }
 
-    final long getSentNanos(int row) {
+    public final long getSentNanos(int row) {
         return table.get(row, SENT_NANOS);
     }
 
@@ -141,11 +142,21 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
                 .formatted(describeIdentity(row), getAmount(row), getSentNanos(row), state);
     }
 
-    private boolean hasFlag(int row, int flag) {
-        return (table.get(row, FLAGS) & flag) != 0;
+    /** Reports the promise of an error code that the write breaks by having taken effect, if there is one. */
+    final void checkEffect(int row, String evidence) {
+        String violation = getResults(row).findEffectViolation();
+        if (violation != null) {
+            violations.add(
+                    ViolationKind.REFUSED_WRITE_APPLIED,
+                    () -> "%s %s: it is %s".formatted(describeWrite(row), violation, evidence));
+        }
     }
 
-    private void addFlags(int row, int flags) {
-        table.set(row, FLAGS, table.get(row, FLAGS) | flags);
+    private CallResults getResults(int row) {
+        return new CallResults(table.getInt(row, FLAGS));
+    }
+
+    private void setResults(int row, CallResults results) {
+        table.set(row, FLAGS, results.flags());
     }
 }

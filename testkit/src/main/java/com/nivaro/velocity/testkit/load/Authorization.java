@@ -1,8 +1,11 @@
 package com.nivaro.velocity.testkit.load;
 
+import com.nivaro.velocity.checker.ExcludingAnswer;
+import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.testkit.history.AggregateAnswer;
 import com.nivaro.velocity.testkit.history.EventTable;
@@ -11,9 +14,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The append of one transaction. */
 final class Authorization extends Request<AppendResult> {
+    private static final AppendOptions EXCLUDE_CURRENT = AppendOptions.DEFAULTS.withExcludeCurrent(true);
+
     private final Transaction transaction;
     private final long timeMillis;
     private final int row;
+    private final boolean excludesCurrent;
     private final @Nullable AcknowledgedCharges charges;
 
     private Authorization(
@@ -21,11 +27,13 @@ final class Authorization extends Request<AppendResult> {
             Transaction transaction,
             long timeMillis,
             int row,
+            boolean excludesCurrent,
             @Nullable AcknowledgedCharges charges) {
         super(context);
         this.transaction = transaction;
         this.timeMillis = timeMillis;
         this.row = row;
+        this.excludesCurrent = excludesCurrent;
         this.charges = charges;
     }
 
@@ -39,14 +47,26 @@ final class Authorization extends Request<AppendResult> {
                         .getEvents()
                         .addEvent(transaction.index(), card, merchant, transaction.amount(), timeMillis, nowNanos)
                 : KeySpace.NO_ROW;
-        return new Authorization(context, transaction, timeMillis, row, charges);
+        return new Authorization(
+                context, transaction, timeMillis, row, context.transactions().excludesCurrent(transaction), charges);
     }
 
     /** Recreates the event in {@code row} of the history. */
     static Authorization createRetry(RunContext context, int row) {
         EventTable events = context.history().getEvents();
         Transaction transaction = context.transactions().createTransaction(events.getEventIndex(row));
-        return new Authorization(context, transaction, events.getTimeMillis(row), row, null);
+        return new Authorization(
+                context,
+                transaction,
+                events.getTimeMillis(row),
+                row,
+                context.transactions().excludesCurrent(transaction),
+                null);
+    }
+
+    /** Returns a retry of this acknowledged event with the other value of {@code exclude_current}. */
+    Authorization toggleExcludeCurrent() {
+        return new Authorization(context, transaction, timeMillis, row, !excludesCurrent, null);
     }
 
     /** Returns the position at which the event of {@code result} took effect. */
@@ -72,7 +92,9 @@ final class Authorization extends Request<AppendResult> {
                 .with(PaymentsSchema.MERCHANT, keys.getMerchantId(transaction.merchant()))
                 .with(PaymentsSchema.AMOUNT, amount);
         return client.appendAsync(
-                PaymentsSchema.STREAM, context.transactions().getExtraFields().addFields(event, transaction));
+                PaymentsSchema.STREAM,
+                context.transactions().getExtraFields().addFields(event, transaction),
+                excludesCurrent ? EXCLUDE_CURRENT : AppendOptions.DEFAULTS);
     }
 
     @Override
@@ -88,6 +110,22 @@ final class Authorization extends Request<AppendResult> {
     private void recordVerifiedAnswer(AppendResult result, long sentNanos, long receivedNanos) {
         Position eventPosition = getEventPosition(result);
         context.history().getEvents().recordAcknowledgement(row, eventPosition, result.isDuplicate(), receivedNanos);
+        if (!excludesCurrent) {
+            addCardAnswer(result, sentNanos, receivedNanos, eventPosition, result.position());
+            return;
+        }
+        EventTable events = context.history().getEvents();
+        boolean hasValues = !result.aggregates().getNames().isEmpty();
+        ExcludingAnswer answer =
+                new ExcludingAnswer(result.position(), eventPosition, result.asOf(), result.isDuplicate(), hasValues);
+        events.checkExcludingAnswer(row, answer, !context.transactions().excludesCurrent(transaction));
+        if (hasValues) {
+            addCardAnswer(result, events.getSentNanos(row), receivedNanos, null, answer.getReflectedPosition());
+        }
+    }
+
+    private void addCardAnswer(
+            AppendResult result, long sentNanos, long receivedNanos, @Nullable Position minimum, Position position) {
         if (context.keys().isVerifiedCard(transaction.card())) {
             context.history()
                     .addCardAnswer(new AggregateAnswer(
@@ -95,8 +133,8 @@ final class Authorization extends Request<AppendResult> {
                             sentNanos,
                             receivedNanos,
                             /* maxStalenessMillis= */ 0,
-                            eventPosition,
-                            result.position(),
+                            minimum,
+                            position,
                             result.asOf(),
                             /* stale= */ false,
                             /* stalenessMillis= */ 0,
@@ -106,9 +144,9 @@ final class Authorization extends Request<AppendResult> {
     }
 
     @Override
-    void recordFailure(boolean outcomeUnknown) {
+    void recordFailure(ErrorCode code) {
         if (row != KeySpace.NO_ROW) {
-            context.history().getEvents().recordFailure(row, outcomeUnknown);
+            context.history().getEvents().recordFailure(row, code);
         }
     }
 

@@ -6,6 +6,7 @@ import com.nivaro.velocity.testkit.history.RefundTable;
 import com.nivaro.velocity.testkit.history.ViolationKind;
 import com.nivaro.velocity.testkit.history.WriteTable;
 import java.util.BitSet;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -41,6 +42,7 @@ final class FinalAudit {
         sendAll(events.streamRows().filter(events::isUnresolved), row -> Authorization.createRetry(context, row));
         sendAll(refunds.streamRows().filter(refunds::isUnresolved), row -> new Refund(context, row));
         probeIdentities();
+        probeRefusals();
         readAggregates();
         readStoredEvents();
         FeedReader feedReader = new FeedReader(context);
@@ -54,6 +56,9 @@ final class FinalAudit {
         int[] eventRows =
                 sampleRows(events, events::isAcknowledged, PROBE_SAMPLE_SIZE).toArray();
         sendAll(IntStream.of(eventRows), row -> Authorization.createRetry(context, row));
+        sendAll(
+                IntStream.of(eventRows),
+                row -> Authorization.createRetry(context, row).toggleExcludeCurrent());
         sendAll(IntStream.of(eventRows), row -> {
             Authorization original = Authorization.createRetry(context, row);
             return new ConflictProbe<>(original, original::sendWithOtherAmount);
@@ -66,6 +71,13 @@ final class FinalAudit {
             return new ConflictProbe<>(
                     original, row % 2 == 0 ? original::sendWithOtherAmount : original::sendWithOtherCharge);
         });
+    }
+
+    private void probeRefusals() throws InterruptedException {
+        RefusalProbes probes = new RefusalProbes(context, clients.getClient(0).getSchema());
+        for (List<Request<?>> requests : List.of(probes.getWrites(), probes.getInspections())) {
+            sendAll(IntStream.range(0, requests.size()), requests::get);
+        }
     }
 
     private void readAggregates() throws InterruptedException {
@@ -133,7 +145,7 @@ final class FinalAudit {
                 RETRY_EXECUTOR.execute(() -> sendUntilDefinite(request, clientIndex + 1, deadlineNanos));
                 return null;
             }
-            if (code != null && code != ErrorCode.IDENTITY_CONFLICT) {
+            if (code != null && (code.isRetryable() || !request.isExpectedError(code))) {
                 abandonAudit(request, code);
             }
             permits.release();

@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.load;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.testkit.history.RefundTable;
 import java.util.concurrent.CompletableFuture;
 
@@ -53,8 +54,8 @@ final class Refund extends Request<DecisionResult> {
     }
 
     @Override
-    void recordFailure(boolean outcomeUnknown) {
-        refunds.recordFailure(row, outcomeUnknown);
+    void recordFailure(ErrorCode code) {
+        refunds.recordFailure(row, code);
     }
 
     @Override

@@ -22,7 +22,7 @@ abstract class Request<R> {
 
     abstract String describeRequest();
 
-    void recordFailure(boolean outcomeUnknown) {}
+    void recordFailure(ErrorCode code) {}
 
     boolean isExpectedError(ErrorCode code) {
         return code.isRetryable();
@@ -50,7 +50,7 @@ abstract class Request<R> {
                     .getViolations()
                     .add(ViolationKind.UNEXPECTED_ERROR, () -> describeRequest() + " failed with " + cause);
         }
-        recordFailure(code == ErrorCode.OUTCOME_UNKNOWN);
+        recordFailure(code);
         return code;
     }
 }

@@ -36,6 +36,12 @@ final class TransactionSource {
         return extraFields;
     }
 
+    /** Returns whether the transaction is appended with {@code exclude_current}. */
+    boolean excludesCurrent(Transaction transaction) {
+        return workload.excludeCurrentShare() > 0
+                && new SplittableRandom(~baseSeed + transaction.index()).nextDouble() < workload.excludeCurrentShare();
+    }
+
     Transaction createTransaction(long index) {
         SplittableRandom random = new SplittableRandom(baseSeed + index);
         int card = random.nextDouble() < burstShare

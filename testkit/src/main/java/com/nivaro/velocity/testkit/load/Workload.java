@@ -31,6 +31,7 @@ public record Workload(
         Duration maxEventAge,
         double lateEventShare,
         Duration maxLateEventAge,
+        double excludeCurrentShare,
         double retryShare,
         Duration maxRetryDelay,
         int burstCardCount,
@@ -79,6 +80,7 @@ public record Workload(
         requireRange("max_event_age in ms", maxEventAge.toMillis(), 0, MAX_MILLIS);
         requireRange("late_event_share", lateEventShare, 0, 1);
         requireRange("max_late_event_age in ms", maxLateEventAge.toMillis(), 0, MAX_MILLIS);
+        requireRange("exclude_current_share", excludeCurrentShare, 0, 1);
         requireRange("retry_share", retryShare, 0, 1);
         requireRange("max_retry_delay in ms", maxRetryDelay.toMillis(), 0, 60_000);
         requireRange("burst_card_count", burstCardCount, 0, 1000);

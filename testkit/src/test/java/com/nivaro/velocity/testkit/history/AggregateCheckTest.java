@@ -9,6 +9,7 @@ import static com.nivaro.velocity.testkit.history.ViolationKind.WRONG_AGGREGATES
 import static com.nivaro.velocity.testkit.history.ViolationKind.WRONG_AS_OF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -117,7 +118,7 @@ class AggregateCheckTest extends HistoryFixture {
 
     @Test
     void reportsRefusedEventThatIsCounted() {
-        events.recordFailure(sendEvent(CARD, 5, 350), false);
+        events.recordFailure(sendEvent(CARD, 5, 350), ErrorCode.NO_QUORUM);
         readCard(new Read(400, 21, 3, 35));
         assertViolations(WRONG_AGGREGATES);
     }
@@ -125,7 +126,7 @@ class AggregateCheckTest extends HistoryFixture {
     @Test
     void countsAnUnknownOutcomeFromItsOriginalPosition() {
         int row = sendEvent(CARD, 5, 350);
-        events.recordFailure(row, true);
+        events.recordFailure(row, ErrorCode.OUTCOME_UNKNOWN);
         readCard(new Read(400, 21, 2, 30));
         readCard(new Read(500, 22, 3, 35));
         events.recordAcknowledgement(row, createPosition(0, 22), true, toNanos(9000));
@@ -135,8 +136,8 @@ class AggregateCheckTest extends HistoryFixture {
     @Test
     void reportsAnUnresolvedOutcomeInsteadOfWrongAggregates() {
         int row = sendEvent(CARD, 5, 350);
-        events.recordFailure(row, true);
-        events.recordFailure(row, false);
+        events.recordFailure(row, ErrorCode.OUTCOME_UNKNOWN);
+        events.recordFailure(row, ErrorCode.NO_QUORUM);
         readCard(new Read(500, 22, 3, 35));
         assertViolations(UNVERIFIED);
     }

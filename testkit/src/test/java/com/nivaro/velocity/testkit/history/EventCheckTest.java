@@ -8,6 +8,8 @@ import static com.nivaro.velocity.testkit.history.ViolationKind.REFUSED_WRITE_AP
 import static com.nivaro.velocity.testkit.history.ViolationKind.WRONG_STORED_EVENT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExcludingAnswer;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import org.junit.jupiter.api.Test;
 
@@ -82,11 +84,30 @@ class EventCheckTest extends HistoryFixture {
     @Test
     void reportsRefusedEventThatIsStored() {
         int row = sendEvent(0, 10, 100);
-        events.recordFailure(row, false);
+        events.recordFailure(row, ErrorCode.NO_QUORUM);
         events.checkStoredEvent(row, null);
         assertThat(history.getViolations().getCount()).isZero();
         events.checkStoredEvent(row, createStoredEvent(10));
         assertViolations(REFUSED_WRITE_APPLIED);
+    }
+
+    @Test
+    void reportsEventThatIsAcknowledgedAfterItsConflict() {
+        int row = sendEvent(0, 10, 100);
+        events.recordFailure(row, ErrorCode.OUTCOME_UNKNOWN);
+        events.recordFailure(row, ErrorCode.IDENTITY_CONFLICT);
+        events.recordAcknowledgement(row, POSITION, true, toNanos(200));
+        assertViolations(REFUSED_WRITE_APPLIED);
+    }
+
+    @Test
+    void reportsRetryThatDoesNotReplayTheFirstAnswer() {
+        int row = appendEvent(0, 10, 100, POSITION);
+        events.checkExcludingAnswer(row, new ExcludingAnswer(POSITION, POSITION, 100, false, true), false);
+        events.checkExcludingAnswer(row, new ExcludingAnswer(POSITION, POSITION, 100, true, true), false);
+        assertThat(history.getViolations().getCount()).isZero();
+        events.checkExcludingAnswer(row, new ExcludingAnswer(POSITION, POSITION, 200, true, true), false);
+        assertViolations(ViolationKind.REPLAY_MISMATCH);
     }
 
     @Test

@@ -15,6 +15,7 @@ import static com.nivaro.velocity.testkit.history.ViolationKind.UNJUSTIFIED_DECL
 import static com.nivaro.velocity.testkit.history.ViolationKind.WRONG_REFUNDED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.testkit.history.RefundOutcome.Verdict;
 import org.junit.jupiter.api.Test;
 
@@ -52,7 +53,7 @@ class RefundCheckTest extends HistoryFixture {
         int second = decideRefund(41, createOutcome(11, EXCEEDS_REFUNDABLE_AMOUNT, 60));
         int first = decideRefund(60, createOutcome(10, APPROVED, 60));
         refunds.recordOutcome(first, createOutcome(10, APPROVED, 60), true, toNanos(200));
-        refunds.recordFailure(sendRefund(1), false);
+        refunds.recordFailure(sendRefund(1), ErrorCode.NO_QUORUM);
         readCharge(100);
         readFeed(first, second, third);
         assertThat(refunds.streamChargeRows()).containsExactly(third);
@@ -155,7 +156,7 @@ class RefundCheckTest extends HistoryFixture {
     @Test
     void reportsRefusedRefundInTheFeed() {
         int row = sendRefund(30);
-        refunds.recordFailure(row, false);
+        refunds.recordFailure(row, ErrorCode.NO_QUORUM);
         refunds.recordFeedEntry(row, createOutcome(10, APPROVED, 30));
         assertViolations(REFUSED_WRITE_APPLIED);
     }
