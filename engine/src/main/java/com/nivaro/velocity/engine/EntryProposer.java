@@ -38,8 +38,14 @@ final class EntryProposer {
         openEntry.reserveBytes(HEADER_BYTES);
     }
 
+    /** Returns the log time of the open entry, or else of the last one. */
+    long getLogTime() {
+        return logTime;
+    }
+
     void addWrite(PendingWrite write, long nowNanos) {
-        write.prepared.writeCommand(write.stored, advanceLogTime(nowNanos), openEntry);
+        stampEntry();
+        write.prepared.writeCommand(write.stored, logTime, openEntry);
         write.commandIndex = openCommandCount;
         openWrites.add(write);
         countCommand(nowNanos);
@@ -47,6 +53,7 @@ final class EntryProposer {
 
     /** Adds the one command that {@code commandEncoder} writes. Nothing is added if it throws. */
     void addInternalCommand(Consumer<ByteWriter> commandEncoder, long nowNanos) {
+        stampEntry();
         int previousSize = openEntry.getSize();
         try {
             commandEncoder.accept(openEntry);
@@ -95,7 +102,7 @@ final class EntryProposer {
     }
 
     private void proposeEntry(long nowNanos) {
-        LittleEndian.putLong(openEntry.getArray(), RaftReplica.PAYLOAD_HEADER_BYTES, advanceLogTime(nowNanos));
+        LittleEndian.putLong(openEntry.getArray(), RaftReplica.PAYLOAD_HEADER_BYTES, logTime);
         long index = raft.propose(openEntry.toByteArray());
         EntryAnswers answers = new EntryAnswers(openCommandCount);
         for (PendingWrite write : openWrites) {
@@ -110,8 +117,10 @@ final class EntryProposer {
         lastProposalNanos = nowNanos;
     }
 
-    private long advanceLogTime(long nowNanos) {
-        logTime = Math.max(logTime, clock.getTimeMillis(nowNanos));
-        return logTime;
+    /** An entry gets its time with its first command, so every command is checked at the time at which it is applied. */
+    private void stampEntry() {
+        if (openCommandCount == 0) {
+            logTime = Math.max(logTime, clock.getTimeMillis());
+        }
     }
 }

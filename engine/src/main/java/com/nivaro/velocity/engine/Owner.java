@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.PreparedWrite;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.RaftReplica;
@@ -15,6 +16,7 @@ final class Owner {
     private static final long DIGEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
     private final ShardHost host;
+    private final ClusterClock clock;
     private final RaftReplica raft;
     private final PartitionState state;
     private final RecordLookups lookups;
@@ -39,6 +41,7 @@ final class Owner {
             OutboxTrimmer trimmer,
             long nowNanos) {
         host = context.host();
+        clock = context.clock();
         this.raft = raft;
         this.state = state;
         this.trimmer = trimmer;
@@ -78,13 +81,8 @@ final class Owner {
         if (!raft.canPropose()) {
             return Shard.NO_DEADLINE;
         }
-        for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
-            if (nowNanos > write.request.deadlineNanos()) {
-                write.request.refuse(ErrorCode.OVERLOADED, "the request timed out before it was logged");
-                completeWrite(write);
-            } else {
-                proposer.addWrite(write, nowNanos);
-            }
+        if (clock.isKnown()) {
+            addCompletedWrites(nowNanos);
         }
         // During a shortage writes are refused, so only this command advances log time, which frees window memory.
         // On an idle partition it lets expired events leave the disk.
@@ -103,7 +101,8 @@ final class Owner {
     long poll(long nowNanos) {
         long deadline = isChangingSchema() ? Shard.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
         deadline = Math.min(deadline, lookups.poll(nowNanos));
-        return (lookups.hasCompleted() || schemaUpdater.canPropose(pendingWeight > 0)) && raft.canPropose()
+        return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
+                        && raft.canPropose()
                 ? nowNanos
                 : deadline;
     }
@@ -120,6 +119,23 @@ final class Owner {
         proposer.forEachOpenWrite(redirection);
         lookups.forEachWrite(redirection);
         latches.forEachWaiter(redirection);
+    }
+
+    private void addCompletedWrites(long nowNanos) {
+        String timeProblem = clock.findProblem(Math.max(state.getLogTime(), proposer.getLogTime()));
+        // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
+        long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
+        for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
+            if (nowNanos > write.request.deadlineNanos()) {
+                write.request.refuse(ErrorCode.OVERLOADED, "the request timed out before it was logged");
+                completeWrite(write);
+            } else if (timeProblem != null && write.prepared.getRequiredTime() > supportedTime) {
+                write.request.refuse(ErrorCode.NO_QUORUM, timeProblem);
+                completeWrite(write);
+            } else {
+                proposer.addWrite(write, nowNanos);
+            }
+        }
     }
 
     private void completeWrite(PendingWrite write) {

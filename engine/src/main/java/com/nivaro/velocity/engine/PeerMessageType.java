@@ -7,8 +7,10 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 enum PeerMessageType {
     /** Between the replicas of one partition; the body belongs to the replication layer. */
     REPLICATION(1),
-    /** Between the replicas of one partition: the sender's wall clock. */
-    CLOCK(2),
+    /** To a node that shares the partition: incarnation, request number, and the sender's wall and monotonic clocks. */
+    CLOCK_REQUEST(2),
+    /** The reply: the sender's wall clock, whether it observes a jump of two clocks, and the request's body. */
+    CLOCK_REPLY(20),
     /** From a source's replica to a destination's owner that has subscribed: a batch of deltas. */
     DELTA_BATCH(3),
     /** From a source's follower to its owner: destinations, each with the last sequence number that it has applied. */

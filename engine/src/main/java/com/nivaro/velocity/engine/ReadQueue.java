@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.processor.KeyFingerprints;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.PreparedRead;
+import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
@@ -148,8 +149,12 @@ final class ReadQueue {
 
     private void advanceRead(PendingRead read, long nowNanos) {
         boolean withinBound = isWithin(read.freshness, read.bounds.maxStalenessNanos(), nowNanos);
-        boolean current = (withinBound || read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint))
-                && context.clock().isKnown();
+        if (!withinBound && read.requiredRound == NO_ROUND) {
+            read.requiredRound = read.freshness.requestRound();
+        }
+        boolean current = withinBound
+                || (read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint)
+                        && (context.clock().isKnown() || !read.prepared.hasAggregates()));
         if (current && read.bounds.arePositionsReached(read.freshness)) {
             if (read.prepared.getRecordKeys().length == 0
                     || read.checkpointIndex == checkpointer.getCheckpointIndex()) {
@@ -178,7 +183,7 @@ final class ReadQueue {
             }
             read.checkpointedRecords = records;
             read.checkpointIndex = checkpointIndex;
-            advanceRead(read, context.host().getMonotonicNanos());
+            advanceRead(read, context.clockSampler().readClocks());
         });
     }
 
@@ -189,22 +194,31 @@ final class ReadQueue {
             byte[] recent = state.findRecentRecord(keys[index]);
             stored[index] = recent != null ? recent : read.checkpointedRecords.get(index);
         }
-        long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis(nowNanos));
-        long stalenessMillis = stale ? Math.ceilDiv(nowNanos - read.freshness.getFreshInstantNanos(), 1_000_000) : 0;
+        long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
+        long stalenessMillis = stale ? Math.ceilDiv(nowNanos - getFreshNanos(read.freshness), 1_000_000) : 0;
         read.request.answer(writer -> {
             writer.writeVarLong(state.getEpoch())
                     .writeVarLong(state.getOffset())
                     .writeVarLong(asOf);
             writer.writeBoolean(stale).writeVarLong(stalenessMillis);
+            int bodyOffset = writer.getSize();
             read.prepared.writeAnswer(stored, asOf, writer);
+            if (read.prepared.hasAggregates() && context.clock().findProblem(state.getLogTime()) != null) {
+                AggregateValues.markAllIncomplete(writer, bodyOffset);
+            }
         });
     }
 
-    private static boolean isWithin(Freshness freshness, long maxStalenessNanos, long nowNanos) {
+    private boolean isWithin(Freshness freshness, long maxStalenessNanos, long nowNanos) {
         if (maxStalenessNanos == 0) {
             return false;
         }
-        long freshNanos = freshness.getFreshInstantNanos();
-        return freshNanos != Freshness.NEVER && nowNanos - freshNanos <= maxStalenessNanos;
+        long freshNanos = getFreshNanos(freshness);
+        return context.clockSampler().canMeasureSince(freshNanos) && nowNanos - freshNanos <= maxStalenessNanos;
+    }
+
+    /** A cut-off replica answers as of the last cluster time that it knew, which is as stale as its state. */
+    private long getFreshNanos(Freshness freshness) {
+        return Math.min(freshness.getFreshInstantNanos(), context.clock().getKnownNanos());
     }
 }

@@ -222,6 +222,9 @@ final class Replica implements RaftHost, AutoCloseable {
     ShardStatus.Replica getStatus(long nowNanos) {
         String overload = raft.isOwner() ? writeAdmission.findWriteOverload() : null;
         String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
+        if (problem == null && raft.getProblem().isEmpty()) {
+            problem = context.clockSampler().findProblem(state.getLogTime(), nowNanos);
+        }
         return new ShardStatus.Replica(
                 partition,
                 raft.getRoleName(),

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard implements AutoCloseable {
     static final long NO_DEADLINE = Long.MAX_VALUE;
 
-    private static final long CLOCK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+    private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
     private record Removal(Replica replica, Runnable onClosed) {}
 
@@ -42,7 +42,7 @@ public final class Shard implements AutoCloseable {
     /** By {@link Operation}. */
     private final RequestMeter[] meters;
 
-    private long nextClockNanos;
+    private long nextMeasurementNanos;
 
     /** Read once per poll, after the first input. Staleness is never computed from it. */
     private long inputNanos;
@@ -63,7 +63,7 @@ public final class Shard implements AutoCloseable {
                 new BackfillPacer(nowNanos),
                 host,
                 messenger,
-                new ClusterClock(nowNanos),
+                new ClockSampler(config.nodeId(), host, layoutHolder, messenger, random.nextLong()),
                 rounds,
                 random);
         replicasByPartition = new Replica[config.layout().getPartitionCount()];
@@ -71,7 +71,7 @@ public final class Shard implements AutoCloseable {
                 .map(operation -> new RequestMeter(operation, host::getMonotonicNanos, host.getObserver()))
                 .toArray(RequestMeter[]::new);
         partitions.forEach(this::addReplica);
-        nextClockNanos = nowNanos;
+        nextMeasurementNanos = nowNanos;
     }
 
     /**
@@ -111,7 +111,10 @@ public final class Shard implements AutoCloseable {
                         READ_OUTCOME,
                         READ_OUTCOME_FEED,
                         READ_SCHEMA_PROGRESS ->
-                    getReplica(partition).getReads().receiveRead(type, request, frame, host.getMonotonicNanos());
+                    getReplica(partition)
+                            .getReads()
+                            .receiveRead(
+                                    type, request, frame, context.clockSampler().readClocks());
                 case PING -> request.answerEmpty();
                 case STATUS -> request.answer(getStatus()::write);
                 case CHECKPOINT -> getReplica(partition).requestCheckpoint(request);
@@ -150,6 +153,10 @@ public final class Shard implements AutoCloseable {
             return;
         }
         Replica replica = replicasByPartition[partition];
+        if (type == PeerMessageType.CLOCK_REQUEST) {
+            context.clockSampler().receiveRequest(fromNodeId, partition, frame);
+            return;
+        }
         if (replica == null) {
             ShardConfig config = context.config();
             if (layout.hasReplica(partition, config.nodeId())
@@ -160,8 +167,8 @@ public final class Shard implements AutoCloseable {
         }
         switch (type) {
             case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, getInputNanos());
-            case CLOCK ->
-                context.clock().addSample(layout.getZoneIndex(fromNodeId), frame.readLong(), host.getMonotonicNanos());
+            case CLOCK_REQUEST -> {}
+            case CLOCK_REPLY -> context.clockSampler().receiveReply(fromNodeId, frame);
             case DELTA_BATCH -> replica.receiveDeltaBatch(frame, getInputNanos());
             case DELIVERED_DELTAS -> replica.getTrimmer().receiveDeliveries(frame);
             case FORWARDED_WRITES ->
@@ -242,17 +249,16 @@ public final class Shard implements AutoCloseable {
 
     /** Does all work that is due. Returns the monotonic instant at which to call it again if no input arrives. */
     public long poll() {
-        long nowNanos = host.getMonotonicNanos();
+        long nowNanos = context.clockSampler().readClocks();
         inputNanosValid = false;
         if (!removals.isEmpty()) {
             closeRemovedReplicas();
         }
-        if (nowNanos >= nextClockNanos) {
-            sendClock();
+        if (nowNanos >= nextMeasurementNanos) {
             updateMeasurements(nowNanos);
-            nextClockNanos = getNextMultiple(nowNanos, CLOCK_INTERVAL_NANOS);
+            nextMeasurementNanos = getNextMultiple(nowNanos, MEASUREMENT_INTERVAL_NANOS);
         }
-        long deadline = nextClockNanos;
+        long deadline = Math.min(nextMeasurementNanos, context.clockSampler().poll(replicas, nowNanos));
         for (Replica replica : replicas) {
             deadline = Math.min(deadline, replica.poll(nowNanos));
         }
@@ -316,11 +322,11 @@ public final class Shard implements AutoCloseable {
     }
 
     public ShardGauges getGauges() {
-        long nowNanos = host.getMonotonicNanos();
+        long nowNanos = context.clockSampler().readClocks();
         return new ShardGauges(
                 replicas.stream().map(replica -> replica.getGauges(nowNanos)).toList(),
                 context.clock().isKnown()
-                        ? host.getWallMillis() - context.clock().getTimeMillis(nowNanos)
+                        ? host.getWallMillis() - context.clock().getTimeMillis()
                         : 0);
     }
 
@@ -369,18 +375,6 @@ public final class Shard implements AutoCloseable {
                 removals.remove(removal);
                 removal.replica().close();
                 removal.onClosed().run();
-            }
-        }
-    }
-
-    /** Samples go to every replica, this one included, because shard counts can differ between nodes. */
-    private void sendClock() {
-        for (Replica replica : replicas) {
-            for (NodeAddress node : context.getLayout().getHolders(replica.getPartition())) {
-                context.messenger()
-                        .beginMessage(PeerMessageType.CLOCK, node.id(), replica.getPartition())
-                        .writeLong(host.getWallMillis());
-                context.messenger().endMessage();
             }
         }
     }

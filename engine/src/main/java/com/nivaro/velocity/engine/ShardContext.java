@@ -13,9 +13,13 @@ record ShardContext(
         BackfillPacer backfillPacer,
         ShardHost host,
         PeerMessenger messenger,
-        ClusterClock clock,
+        ClockSampler clockSampler,
         SourceProofRounds sourceProofRounds,
         SplittableRandom random) {
+    ClusterClock clock() {
+        return clockSampler.getClock();
+    }
+
     ClusterLayout getLayout() {
         return layoutHolder.getLayout();
     }

@@ -2,55 +2,132 @@ package com.nivaro.velocity.engine;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.engine.ClusterClock.Reading;
+import com.nivaro.velocity.engine.ClusterClock.Sample;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The local node is in zone 0. */
 class ClusterClockTest {
-    private static final long NOW_MILLIS = 1_800_000_000_000L;
     private static final long DAY_MILLIS = 86_400_000;
-    private static final long SECOND_NANOS = 1_000_000_000;
 
-    private final ClusterClock clock = new ClusterClock(0);
+    private final ClusterClock clock = new ClusterClock();
+    private long trueMillis = 1_800_000_000_000L;
+    private long wallErrorMillis;
+    private long monotonicMillis;
+    private long requestNumber;
 
     @ParameterizedTest
     @ValueSource(longs = {DAY_MILLIS, -DAY_MILLIS})
     void ignoresOneWrongClockEvenWhenItIsHeardFirst(long errorMillis) {
-        clock.addSample(0, NOW_MILLIS + errorMillis, 0);
-        clock.addSample(1, NOW_MILLIS, 0);
+        addSample(1, errorMillis);
         assertThat(clock.isKnown()).isFalse();
 
-        clock.addSample(2, NOW_MILLIS, 0);
-        assertThat(clock.getTimeMillis(SECOND_NANOS)).isEqualTo(NOW_MILLIS + 1_000);
+        addSample(2, 0);
+        advanceMillis(40);
+        assertThat(clock.getTimeMillis()).isEqualTo(trueMillis);
+        assertThat(clock.findProblem(trueMillis)).isNull();
     }
 
     @Test
     void needsTwoZones() {
-        clock.addSample(0, NOW_MILLIS, 10 * SECOND_NANOS);
+        advanceMillis(10_000);
         assertThat(clock.isKnown()).isFalse();
 
-        clock.addSample(1, NOW_MILLIS + 3, 10 * SECOND_NANOS);
-        assertThat(clock.getTimeMillis(10 * SECOND_NANOS)).isEqualTo(NOW_MILLIS);
+        addSample(1, 3);
+        assertThat(clock.getTimeMillis()).isEqualTo(trueMillis);
+
+        advanceMillis(1_001);
+        assertThat(clock.isKnown()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {900, DAY_MILLIS})
+    void leadsByAtMostTheExtrapolationLimitWhenBothLocalClocksStep(long stepMillis) {
+        runForMillis(100, 0, 0);
+        wallErrorMillis += stepMillis;
+        monotonicMillis += stepMillis;
+        advanceMillis(0);
+        assertThat(clock.getTimeMillis()).isLessThanOrEqualTo(trueMillis + 100);
     }
 
     @Test
-    void ignoresSamplesThatWereQueuedDuringAPause() {
-        addSamples(NOW_MILLIS, 0);
-        addSamples(NOW_MILLIS + 100, 60 * SECOND_NANOS);
-        assertThat(clock.getTimeMillis(60 * SECOND_NANOS)).isEqualTo(NOW_MILLIS + 60_000);
+    void forgetsTheFastClockOfAStoppedZone() {
+        runForMillis(100, 0, DAY_MILLIS);
+        advanceMillis(30_000);
+        for (int count = 0; count < 10; count++) {
+            advanceMillis(50);
+            addSample(1, DAY_MILLIS);
+        }
+        assertThat(clock.getTimeMillis()).isEqualTo(trueMillis);
+        assertThat(clock.isDisputed()).isTrue();
+    }
+
+    @Test
+    void ignoresRepliesThatWereQueuedDuringAPause() {
+        Reading request = readClocks();
+        advanceMillis(60_000);
+        clock.addSample(1, new Sample(1, request, readClocks(), request.wallMillis(), false));
+        advanceMillis(0);
+        assertThat(clock.isKnown()).isFalse();
     }
 
     @Test
     void followsClocksThatStayBehind() {
-        addSamples(NOW_MILLIS, 0);
-        addSamples(NOW_MILLIS - 4_000, SECOND_NANOS);
-        addSamples(NOW_MILLIS - 3_000, 2 * SECOND_NANOS);
-        assertThat(clock.getTimeMillis(2 * SECOND_NANOS)).isEqualTo(NOW_MILLIS - 3_000);
+        runForMillis(100, 0, 0);
+        long logTime = trueMillis;
+        runForMillis(500, -5_000, -5_000);
+        assertThat(clock.getTimeMillis()).isEqualTo(trueMillis - 5_000);
+        assertThat(clock.findProblem(logTime)).contains("log time is ahead");
+        assertThat(clock.refutes(logTime)).isFalse();
+
+        wallErrorMillis = -5_000;
+        runForMillis(100, -5_000, -5_000);
+        assertThat(clock.refutes(logTime)).isTrue();
     }
 
-    private void addSamples(long wallMillis, long nowNanos) {
-        for (int zoneIndex = 0; zoneIndex < 3; zoneIndex++) {
-            clock.addSample(zoneIndex, wallMillis, nowNanos);
+    @Test
+    void keepsTheTimeOfThePeerThatDidNotJump() {
+        runForMillis(100, 0, 0);
+        wallErrorMillis = DAY_MILLIS;
+        runForMillis(5_000, DAY_MILLIS, 0);
+        assertThat(clock.getTimeMillis()).isEqualTo(trueMillis);
+        assertThat(clock.isDisputed()).isTrue();
+        assertThat(clock.observesJump()).isTrue();
+    }
+
+    @Test
+    void followsThePeersAfterBothLocalClocksWereSuspended() {
+        runForMillis(100, 0, 0);
+        trueMillis += DAY_MILLIS;
+        wallErrorMillis = -DAY_MILLIS;
+        runForMillis(500, 0, 0);
+        assertThat(clock.getTimeMillis()).isEqualTo(trueMillis);
+        assertThat(clock.isDisputed()).isFalse();
+    }
+
+    private void runForMillis(long millis, long firstPeerErrorMillis, long secondPeerErrorMillis) {
+        for (long elapsedMillis = 0; elapsedMillis < millis; elapsedMillis += 50) {
+            advanceMillis(50);
+            addSample(1, firstPeerErrorMillis);
+            addSample(2, secondPeerErrorMillis);
         }
+    }
+
+    private void addSample(int zoneIndex, long errorMillis) {
+        clock.addSample(
+                zoneIndex, new Sample(++requestNumber, readClocks(), readClocks(), trueMillis + errorMillis, false));
+        advanceMillis(0);
+    }
+
+    private void advanceMillis(long millis) {
+        trueMillis += millis;
+        monotonicMillis += millis;
+        clock.update(readClocks().wallMillis(), readClocks().nanos());
+    }
+
+    private Reading readClocks() {
+        return new Reading(trueMillis + wallErrorMillis, monotonicMillis * 1_000_000);
     }
 }

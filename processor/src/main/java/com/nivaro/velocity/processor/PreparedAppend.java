@@ -39,6 +39,11 @@ record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte
     }
 
     @Override
+    public long getRequiredTime() {
+        return time == NO_TIME ? EXACT_TIME : time - Limits.MAX_FUTURE_MILLIS;
+    }
+
+    @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         if (tryWriteRepetition(stored, null, timeMillis, entry)) {
             return;

@@ -33,6 +33,11 @@ record PreparedDecision(
     }
 
     @Override
+    public long getRequiredTime() {
+        return EXACT_TIME;
+    }
+
+    @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         byte[] outcome = stored[0];
         if (outcome == null) {

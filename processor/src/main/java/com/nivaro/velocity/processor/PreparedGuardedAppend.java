@@ -24,6 +24,11 @@ record PreparedGuardedAppend(
     }
 
     @Override
+    public long getRequiredTime() {
+        return append.getRequiredTime();
+    }
+
+    @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         if (append.tryWriteRepetition(stored, body, timeMillis, entry)) {
             return;

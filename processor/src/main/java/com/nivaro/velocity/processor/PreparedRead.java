@@ -8,6 +8,11 @@ public interface PreparedRead {
     /** Returns the keys of the records to look up; none for a read of aggregates. */
     byte[][] getRecordKeys();
 
+    /** Returns whether the answer starts with the {@code aggregates} encoding. */
+    default boolean hasAggregates() {
+        return false;
+    }
+
     /** Returns whether the answer depends on deltas from other partitions. */
     boolean isSecondaryKey();
 

@@ -5,6 +5,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A validated write request. The owner latches and looks up its records, then logs the result as one command. */
 public interface PreparedWrite {
+    /** The {@link #getRequiredTime} of a write whose result does not depend on time. */
+    long ANY_TIME = Long.MIN_VALUE;
+
+    /** The {@link #getRequiredTime} of a write that takes its own time from the log. */
+    long EXACT_TIME = Long.MAX_VALUE;
+
+    /** Returns the lowest lower bound of the true time that suffices to log this write. */
+    default long getRequiredTime() {
+        return ANY_TIME;
+    }
+
     /** Returns the one to three distinct keys of the records that the command reads or writes. */
     byte[][] getRecordKeys();
 

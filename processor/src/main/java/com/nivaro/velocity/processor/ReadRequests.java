@@ -128,6 +128,11 @@ final class ReadRequests {
         }
 
         @Override
+        public boolean hasAggregates() {
+            return true;
+        }
+
+        @Override
         public char getKeyFingerprint() {
             return KeyFingerprints.fromKeyHash(ClusterLayout.hashKey(key, 0, key.length));
         }

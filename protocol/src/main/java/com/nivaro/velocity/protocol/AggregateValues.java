@@ -1,6 +1,7 @@
 package com.nivaro.velocity.protocol;
 
 import java.math.BigInteger;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One value of the {@code aggregates} encoding in {@code docs/protocol.md}. */
@@ -18,7 +19,7 @@ public final class AggregateValues {
     /** A count that has exceeded its cap: the true one is at least {@code value}. */
     public record LowerBound(long value) {}
 
-    /** The value of an aggregate that lacks events from before it was added to the schema. */
+    /** The value of an aggregate that may not cover exactly its window, such as one that was just added to the schema. */
     public record Incomplete(@Nullable Object value) {}
 
     /** Takes the id of an aggregate that only an earlier version of the schema has. */
@@ -29,6 +30,23 @@ public final class AggregateValues {
     /** Marks the value that is written next. */
     public static void writeIncompleteMark(ByteWriter writer) {
         writer.writeByte(TAG_INCOMPLETE);
+    }
+
+    /** Marks every value of the {@code aggregates} that start at {@code offset}, and keeps the bytes after them. */
+    public static void markAllIncomplete(ByteWriter writer, int offset) {
+        byte[] unmarked = Arrays.copyOfRange(writer.getArray(), offset, writer.getSize());
+        ByteReader reader = new ByteReader(unmarked);
+        int count = reader.readCount();
+        writer.truncate(offset + reader.getOffset());
+        for (int index = 0; index < count; index++) {
+            int start = reader.getOffset();
+            Object value = read(reader);
+            if (!(value instanceof Incomplete || value instanceof Dropped)) {
+                writeIncompleteMark(writer);
+            }
+            writer.writeBytes(unmarked, start, reader.getOffset() - start);
+        }
+        writer.writeBytes(unmarked, reader.getOffset(), reader.getRemaining());
     }
 
     public static void writeDropped(ByteWriter writer) {

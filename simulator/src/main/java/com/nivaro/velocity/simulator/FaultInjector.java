@@ -7,6 +7,7 @@ import com.nivaro.velocity.simulator.cluster.Network;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.ClockTolerance;
 import com.nivaro.velocity.simulator.history.HistoryChecker;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -23,8 +24,6 @@ import java.util.function.Consumer;
  * a replica.
  */
 final class FaultInjector {
-    private static final long DAY_MILLIS = 86_400_000;
-
     /** A run uses a random subset, so that some runs concentrate on a few kinds. */
     private enum Fault {
         KILL,
@@ -50,6 +49,8 @@ final class FaultInjector {
         SLOW_DISK,
         FULL_DISK,
         WRONG_CLOCK,
+        CLOCK_STEP,
+        CLOCK_RATE,
         CHECKPOINT
     }
 
@@ -64,8 +65,7 @@ final class FaultInjector {
     private final SplittableRandom random;
     private final Consumer<String> trace;
     private final List<Fault> enabledFaults = new ArrayList<>();
-    private final SimulatedNode wrongClockNode;
-    private boolean hadSlowClock;
+    private final ClockFaults clockFaults;
     private boolean isStopped;
 
     FaultInjector(SimulatedCluster cluster, Workload workload, SplittableRandom random, Consumer<String> trace) {
@@ -83,13 +83,13 @@ final class FaultInjector {
                     .filter(_ -> random.nextDouble() < share)
                     .forEach(enabledFaults::add);
         }
-        wrongClockNode = pickNode(cluster.getNodes());
+        clockFaults = new ClockFaults(pickNode(cluster.getNodes()), random.split());
         long maxErrorMillis = HistoryChecker.MAX_CLOCK_ERROR_MILLIS;
         cluster.getNodes().forEach(node -> node.setClockOffsetMillis(random.nextLong(-maxErrorMillis, maxErrorMillis)));
     }
 
-    boolean hadSlowClock() {
-        return hadSlowClock;
+    ClockTolerance getClockTolerance() {
+        return clockFaults.getTolerance();
     }
 
     /** Injects a fault among the replicas of one partition, a moving one if there is any. */
@@ -125,6 +125,7 @@ final class FaultInjector {
     /** Ends every fault but a wrong clock, and starts every node. */
     void stop() {
         isStopped = true;
+        clockFaults.resetRates();
         network.setDisorderProbability(0);
         for (SimulatedNode node : cluster.getNodes()) {
             network.healNode(node.getId());
@@ -219,11 +220,11 @@ final class FaultInjector {
                 yield () -> node.setFullDisk(false);
             }
             case WRONG_CLOCK -> {
-                boolean isSlow = random.nextBoolean();
-                hadSlowClock |= isSlow;
-                wrongClockNode.setClockOffsetMillis(isSlow ? -DAY_MILLIS : DAY_MILLIS);
+                clockFaults.offsetWallClock();
                 yield () -> {};
             }
+            case CLOCK_STEP -> clockFaults.stepClocks();
+            case CLOCK_RATE -> clockFaults.changeClockRates();
             case CHECKPOINT -> {
                 node.requestCheckpoints();
                 yield () -> {};

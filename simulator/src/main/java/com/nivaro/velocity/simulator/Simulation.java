@@ -6,6 +6,7 @@ import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.ClockTolerance;
 import com.nivaro.velocity.simulator.history.Exchange;
 import com.nivaro.velocity.simulator.history.HistoryChecker;
 import com.nivaro.velocity.simulator.history.Invariant;
@@ -82,7 +83,7 @@ final class Simulation implements AutoCloseable {
     }
 
     /** Lets every write reach a definite outcome, reads every event and key, and checks the whole history. */
-    void auditHistory(boolean mayTimeLag) {
+    void auditHistory(ClockTolerance clockTolerance) {
         waitUntil("every move is complete", cluster.getMetadata()::isSettled);
         waitUntil("every write has a definite outcome", clients::isIdle);
         waitUntil("every node serves", cluster::isServing);
@@ -98,7 +99,7 @@ final class Simulation implements AutoCloseable {
             clients.listHolders(read).forEach(node -> clients.execute(read, node.getId(), _ -> {}));
         }
         waitUntil("every node answers the final reads", clients::isIdle);
-        HistoryChecker.checkHistory(clients.getHistory().getExchanges(), clients.getSubmittedAppends(), mayTimeLag);
+        HistoryChecker.checkHistory(clients.getHistory().getExchanges(), clients.getSubmittedAppends(), clockTolerance);
     }
 
     @Override
@@ -178,7 +179,7 @@ final class Simulation implements AutoCloseable {
                 scheduler.runFor(BACKFILL_TIMEOUT_NANOS);
             }
             int firstCompleteIndex = hasSchemaChanges ? exchanges.size() : 0;
-            auditHistory(faults.hadSlowClock());
+            auditHistory(faults.getClockTolerance());
             checkCompleteness(exchanges, firstCompleteIndex);
         } catch (RuntimeException exception) {
             exchanges.forEach(exchange -> trace.accept(exchange.toString()));

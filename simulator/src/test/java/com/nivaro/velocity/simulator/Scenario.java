@@ -6,6 +6,7 @@ import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Network;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.ClockTolerance;
 import com.nivaro.velocity.simulator.history.Operation;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
@@ -109,7 +110,7 @@ final class Scenario implements AutoCloseable {
     @Override
     public void close() {
         try (simulation) {
-            simulation.auditHistory(false);
+            simulation.auditHistory(ClockTolerance.NONE);
         }
     }
 }

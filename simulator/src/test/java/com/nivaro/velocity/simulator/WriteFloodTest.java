@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.raft.RaftOptions;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.ClockTolerance;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
@@ -35,7 +36,7 @@ class WriteFloodTest {
                     .allMatch(
                             response -> response instanceof Refusal refusal && refusal.code() == ErrorCode.OVERLOADED);
             assertThat(responses.subList(80, 100)).hasOnlyElementsOfType(Appended.class);
-            simulation.auditHistory(false);
+            simulation.auditHistory(ClockTolerance.NONE);
         }
     }
 }

@@ -22,7 +22,7 @@ public final class Scheduler {
 
     /** Returns the true wall time at the simulated instant {@code nanos}. */
     public static long toWallMillis(long nanos) {
-        return START_WALL_MILLIS + nanos / MILLISECOND;
+        return START_WALL_MILLIS + Math.floorDiv(nanos, MILLISECOND);
     }
 
     public long getNowNanos() {

@@ -13,14 +13,15 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 
-/** One machine: its disk, its wall clock and, while it runs, a process of one or more shards. */
+/** One machine: its disk, its clocks and, while it runs, a process of one or more shards. */
 public final class SimulatedNode {
     private final SimulatedCluster cluster;
     private final int id;
     private final SplittableRandom random;
     private final Disk disk;
     private final List<SimulatedShard> shards = new ArrayList<>();
-    private long clockOffsetMillis;
+    private final SimulatedClock wallClock;
+    private final SimulatedClock monotonicClock;
     private boolean isPaused;
     private boolean hasFullDisk;
     private boolean isDestroyed;
@@ -29,6 +30,8 @@ public final class SimulatedNode {
         this.cluster = cluster;
         this.id = id;
         random = cluster.splitRandom();
+        wallClock = new SimulatedClock(cluster.getScheduler(), () -> {});
+        monotonicClock = new SimulatedClock(cluster.getScheduler(), () -> shards.forEach(SimulatedShard::wakeUpSoon));
         disk = new Disk(cluster, this, random);
     }
 
@@ -99,7 +102,15 @@ public final class SimulatedNode {
     }
 
     public void setClockOffsetMillis(long offsetMillis) {
-        clockOffsetMillis = offsetMillis;
+        wallClock.setOffsetMillis(offsetMillis);
+    }
+
+    public SimulatedClock getWallClock() {
+        return wallClock;
+    }
+
+    public SimulatedClock getMonotonicClock() {
+        return monotonicClock;
     }
 
     public void setFullDisk(boolean isFull) {
@@ -173,7 +184,7 @@ public final class SimulatedNode {
     }
 
     long getWallMillis() {
-        return Scheduler.toWallMillis(cluster.getScheduler().getNowNanos()) + clockOffsetMillis;
+        return Scheduler.toWallMillis(wallClock.getNanos());
     }
 
     void receiveFrames(int shardIndex, byte[] frames) {

@@ -108,7 +108,7 @@ final class SimulatedShard implements ShardHost, ClientSession {
 
     @Override
     public long getMonotonicNanos() {
-        return scheduler.getNowNanos() + monotonicOffsetNanos;
+        return node.getMonotonicClock().getNanos() + monotonicOffsetNanos;
     }
 
     @Override
@@ -206,7 +206,8 @@ final class SimulatedShard implements ShardHost, ClientSession {
         if (deadlineNanos <= getMonotonicNanos() || !inputs.isEmpty()) {
             wakeUpSoon();
         } else {
-            wakeUpAt(deadlineNanos - monotonicOffsetNanos);
+            wakeUpAt(scheduler.getNowNanos()
+                    + node.getMonotonicClock().toTrueDurationNanos(deadlineNanos - getMonotonicNanos()));
         }
         for (int nodeId = 1; nodeId < peerBuffers.length; nodeId++) {
             if (!peerBuffers[nodeId].isEmpty()) {

@@ -48,7 +48,7 @@ public final class HistoryChecker {
     private static final long MAX_TIME_LAG_MILLIS = 5_000;
 
     private final Model model;
-    private final boolean mayTimeLag;
+    private final ClockTolerance clocks;
 
     /** By partition: the highest offset that any client had seen, from each instant on. */
     private final Map<Integer, NavigableMap<Long, Long>> seenOffsets = new HashMap<>();
@@ -56,19 +56,14 @@ public final class HistoryChecker {
     /** By partition: the epoch of each offset that was reported. */
     private final Map<Integer, NavigableMap<Long, Long>> epochsByOffset = new HashMap<>();
 
-    private HistoryChecker(Model model, boolean mayTimeLag) {
+    private HistoryChecker(Model model, ClockTolerance clocks) {
         this.model = model;
-        this.mayTimeLag = mayTimeLag;
+        this.clocks = clocks;
     }
 
-    /**
-     * Throws an {@link InvariantViolation} for the first answer that breaks a promise.
-     *
-     * @param mayTimeLag whether a slow clock coincided with other faults. A node that starts while a zone is
-     *     unreachable sees two clocks only, cannot tell which is wrong, and follows the earlier.
-     */
-    public static void checkHistory(List<Exchange> exchanges, List<Append> submittedAppends, boolean mayTimeLag) {
-        HistoryChecker checker = new HistoryChecker(new Model(exchanges, submittedAppends), mayTimeLag);
+    /** Throws an {@link InvariantViolation} for the first answer that breaks a promise. */
+    public static void checkHistory(List<Exchange> exchanges, List<Append> submittedAppends, ClockTolerance clocks) {
+        HistoryChecker checker = new HistoryChecker(new Model(exchanges, submittedAppends), clocks);
         exchanges.forEach(checker::checkExchange);
     }
 
@@ -92,7 +87,7 @@ public final class HistoryChecker {
         boolean isTooFarAhead = refusal.code() == ErrorCode.INVALID_INPUT
                 && exchange.operation() instanceof Append append
                 && append.time() != Append.NO_TIME
-                && (mayTimeLag || append.time() > Scheduler.toWallMillis(exchange.answeredNanos()) + 10_000);
+                && append.time() > Scheduler.toWallMillis(exchange.answeredNanos()) + 10_000;
         NO_UNEXPECTED_ERROR.check(
                 refusal.code().isRetryable() || refusal.code() == ErrorCode.IDENTITY_CONFLICT || isTooFarAhead,
                 "a valid request was refused",
@@ -115,7 +110,8 @@ public final class HistoryChecker {
                 exchange);
         Invariant freshness = header.isStale() ? P6_STALENESS_BOUND : P6_REAL_TIME_ORDER;
         long freshNanos = header.isStale()
-                ? exchange.answeredNanos() - header.stalenessMillis() * MILLISECOND
+                ? exchange.answeredNanos()
+                        - (header.stalenessMillis() + clocks.getStalenessErrorMillis(exchange.nodeId())) * MILLISECOND
                 : exchange.sentNanos();
         P4_AT_OR_AFTER_MIN_POSITION.check(
                 position.offset() >= getMinOffset(read, position.partition()), "min_position is not reached", exchange);
@@ -136,7 +132,7 @@ public final class HistoryChecker {
     }
 
     private void checkCardValues(Exchange exchange, Position position, long asOf, AggregateList values) {
-        checkTime(asOf, exchange);
+        checkTime(asOf, values, exchange);
         String card = exchange.operation().getRoutingKey();
         List<Charge> charges = model.listCharges(append -> append.card().equals(card)).stream()
                 .filter(charge -> charge.position().offset() <= position.offset())
@@ -148,7 +144,7 @@ public final class HistoryChecker {
 
     private void checkMerchantRead(
             ReadAggregates read, Aggregates answer, Invariant freshness, long freshNanos, Exchange exchange) {
-        checkTime(answer.header().asOf(), exchange);
+        checkTime(answer.header().asOf(), answer.aggregates(), exchange);
         List<Charge> reflected = new ArrayList<>();
         for (Charge charge : model.listCharges(append -> append.merchant().equals(read.key()))) {
             int source = charge.position().partition();
@@ -174,9 +170,17 @@ public final class HistoryChecker {
                 answer.aggregates().matchesModel(expected), "wrong merchant values", exchange, expected);
     }
 
-    private void checkTime(long asOf, Exchange exchange) {
+    private void checkTime(long asOf, AggregateList values, Exchange exchange) {
         P4_ACCURATE_TIME.check(
-                asOf <= Scheduler.toWallMillis(exchange.answeredNanos()) + 2 * MAX_CLOCK_ERROR_MILLIS
+                !values.isTimeUncertain() || clocks.hadFault(), "correct clocks are reported as uncertain", exchange);
+        // An append's answer has no label, but its time is at most 10 s before that of a new event.
+        boolean mayTimeLag =
+                clocks.mayTimeLag() && (values.isTimeUncertain() || exchange.operation() instanceof Append);
+        P4_ACCURATE_TIME.check(
+                asOf
+                                <= Scheduler.toWallMillis(exchange.answeredNanos())
+                                        + 2 * MAX_CLOCK_ERROR_MILLIS
+                                        + clocks.leadMillis()
                         && (mayTimeLag || asOf >= Scheduler.toWallMillis(exchange.sentNanos()) - MAX_TIME_LAG_MILLIS),
                 "as_of is far from the true time",
                 exchange,

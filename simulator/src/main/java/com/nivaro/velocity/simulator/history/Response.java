@@ -29,8 +29,15 @@ public sealed interface Response {
     /** What every read answer starts with. */
     record ReadHeader(Position position, long asOf, boolean isStale, long stalenessMillis) {}
 
-    /** The aggregates of a key: four plain counts and sums, then those of {@link FunctionModel}. */
-    record AggregateList(List<Long> totals, List<Optional<?>> functionValues) {
+    /** The aggregates of a key: four plain counts and sums, then those of {@link FunctionModel}.
+     *
+     * @param isTimeUncertain whether even the totals are marked as incomplete, which only wrong clocks cause
+     */
+    record AggregateList(List<Long> totals, List<Optional<?>> functionValues, boolean isTimeUncertain) {
+        public AggregateList(List<Long> totals, List<Optional<?>> functionValues) {
+            this(totals, functionValues, false);
+        }
+
         /** Returns whether every value is that of {@code expected} or is marked as incomplete. */
         public boolean matchesModel(AggregateList expected) {
             return totals.equals(expected.totals)
@@ -41,7 +48,7 @@ public sealed interface Response {
         }
 
         public boolean isComplete() {
-            return functionValues.stream().noneMatch(AggregateList::isIncomplete);
+            return isTimeUncertain || functionValues.stream().noneMatch(AggregateList::isIncomplete);
         }
 
         private static boolean isIncomplete(Optional<?> value) {

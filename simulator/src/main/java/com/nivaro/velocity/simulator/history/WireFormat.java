@@ -178,9 +178,14 @@ public final class WireFormat {
         return new AggregateList(
                 values.stream()
                         .limit(TOTAL_COUNT)
-                        .map(value -> (Long) value.orElseThrow())
+                        .map(Optional::orElseThrow)
+                        .map(value -> value instanceof AggregateValues.Incomplete marked ? marked.value() : value)
+                        .map(Long.class::cast)
                         .toList(),
-                values.subList(TOTAL_COUNT, values.size()));
+                values.subList(TOTAL_COUNT, values.size()),
+                values.stream()
+                        .limit(TOTAL_COUNT)
+                        .anyMatch(value -> value.orElseThrow() instanceof AggregateValues.Incomplete));
     }
 
     private static Map<Integer, Long> readSources(ByteReader reader) {
