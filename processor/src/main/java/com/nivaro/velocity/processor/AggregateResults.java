@@ -1,17 +1,17 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.expression.MemberValues;
+import com.nivaro.velocity.processor.expression.MemberValues.Presence;
 import com.nivaro.velocity.processor.schema.AggregateDefinition;
 import com.nivaro.velocity.processor.schema.AggregateFunction;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -95,25 +95,41 @@ final class AggregateResults {
         }
     }
 
-    /** Returns the values that an expression can read: all but null, incomplete values and sums beyond 64 bits. */
-    Map<String, Object> getValuesByName() {
-        ByteWriter encoded = new ByteWriter();
-        writeValues(encoded);
-        ByteReader reader = new ByteReader(encoded.getArray(), 0, encoded.getSize());
-        Map<String, Object> values = new HashMap<>();
-        int count = reader.readCount();
-        for (int index = 0; index < count; index++) {
-            Object value = AggregateValues.read(reader);
-            if (value instanceof AggregateValues.LowerBound bound) {
-                values.put(key.aggregateNames().get(index), bound.value());
-            } else if (value instanceof Long
-                    || value instanceof Double
-                    || value instanceof String
-                    || value instanceof Boolean) {
-                values.put(key.aggregateNames().get(index), value);
-            }
+    TimeWindow getWindow(int index) {
+        return getAggregate(index).window();
+    }
+
+    /** An expression can read all but null, incomplete values and sums beyond 64 bits. */
+    Presence getPresence(int index) {
+        AggregateDefinition aggregate = getAggregate(index);
+        long low = columns.getLowResult(columnByAggregate[index]);
+        long high = columns.getHighResult(columnByAggregate[index]);
+        boolean hasValue = switch (aggregate.function()) {
+            case COUNT, SUM -> high == low >> 63;
+            case AVG -> columns.getLowResult(lastColumnByAggregate[index]) != 0;
+            case COUNT_DISTINCT -> true;
+            case MIN, MAX, FIRST, LAST -> high != 0;
+        };
+        if (!hasValue || !isComplete(index, columns.getResultTime())) {
+            return Presence.ABSENT;
         }
-        return values;
+        boolean isCapped = aggregate.function() == AggregateFunction.COUNT_DISTINCT && low > aggregate.cap();
+        return isCapped ? Presence.LOWER_BOUND : Presence.EXACT;
+    }
+
+    /** Returns a value that is present, as {@link MemberValues#getNumber} does. */
+    long getNumber(int index) {
+        return getAggregate(index).function() == AggregateFunction.AVG
+                ? Double.doubleToLongBits(computeAverage(index))
+                : columns.getLowResult(columnByAggregate[index]);
+    }
+
+    ByteWriter getText(int index) {
+        return columns.getTextResult(columnByAggregate[index]);
+    }
+
+    private AggregateDefinition getAggregate(int index) {
+        return Objects.requireNonNull(aggregates[index]);
     }
 
     private boolean isComplete(int index, long asOf) {
@@ -144,7 +160,7 @@ final class AggregateResults {
         long low = columns.getLowResult(column);
         long high = columns.getHighResult(column);
         if (aggregate.function() == AggregateFunction.AVG) {
-            writeAverage(low, high, columns.getLowResult(lastColumnByAggregate[index]), answer);
+            writeAverage(index, answer);
         } else if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
             AggregateValues.writeCount(answer, low, low > aggregate.cap());
         } else if (high == 0) {
@@ -158,14 +174,20 @@ final class AggregateResults {
         }
     }
 
-    private static void writeAverage(long low, long high, long count, ByteWriter answer) {
-        if (count == 0) {
+    private void writeAverage(int index, ByteWriter answer) {
+        if (columns.getLowResult(lastColumnByAggregate[index]) == 0) {
             AggregateValues.writeNone(answer);
         } else {
-            double sum = high == low >> 63
-                    ? (double) low
-                    : AggregateValues.toBigInteger(low, high).doubleValue();
-            AggregateValues.writeDouble(answer, sum / (double) count);
+            AggregateValues.writeDouble(answer, computeAverage(index));
         }
+    }
+
+    private double computeAverage(int index) {
+        long low = columns.getLowResult(columnByAggregate[index]);
+        long high = columns.getHighResult(columnByAggregate[index]);
+        double sum = high == low >> 63
+                ? (double) low
+                : AggregateValues.toBigInteger(low, high).doubleValue();
+        return sum / (double) columns.getLowResult(lastColumnByAggregate[index]);
     }
 }

@@ -1,22 +1,21 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.expression.Evaluator;
+import com.nivaro.velocity.processor.expression.Member;
+import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.schema.EventFilter;
-import com.nivaro.velocity.processor.schema.Expression;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** A reusable view of what aggregates read of an event: its time, id, primary key and other fields. */
-final class AggregatedEvent {
+final class AggregatedEvent implements MemberValues {
     private final int primaryKeyId;
     private final ByteReader reader = new ByteReader();
-    private final Map<String, Object> members = new HashMap<>();
+    private final Evaluator evaluator = new Evaluator(this);
     private FieldValues values = new FieldValues(List.of());
     private byte[] identityArray = {};
     private int recordKeyOffset;
@@ -61,34 +60,31 @@ final class AggregatedEvent {
     }
 
     boolean matches(EventFilter filter) {
-        members.clear();
-        members.put(Expression.EVENT_TIME, time);
-        if (filter.readsId()) {
-            RecordKeys.readStreamId(reader.wrap(identityArray, recordKeyOffset, keyOffset - recordKeyOffset));
-            members.put(Expression.EVENT_ID, PackedText.read(reader));
-        }
-        for (FieldDefinition field : filter.fields()) {
-            if (field.id() == primaryKeyId) {
-                members.put(field.name(), PackedText.read(openText(primaryKeyId)));
-            } else if (values.isPresent(field.id())) {
-                members.put(field.name(), getValue(field));
-            }
-        }
-        return filter.matches(members);
+        return filter.matches(evaluator);
     }
 
-    private Object getValue(FieldDefinition field) {
-        return switch (field.type()) {
-            case STRING -> PackedText.read(openText(field.id()));
-            case BOOL -> Boolean.valueOf(getNumber(field.id()) != 0);
-            case INT, TIMESTAMP -> Long.valueOf(getNumber(field.id()));
-        };
+    @Override
+    public Presence getPresence(Member member) {
+        return member.id() < 0 || isPresent(member.id()) ? Presence.EXACT : Presence.ABSENT;
+    }
+
+    @Override
+    public long getNumber(Member member) {
+        return member.id() == Member.EVENT_TIME ? time : getNumber(member.id());
+    }
+
+    @Override
+    public ByteReader openText(Member member) {
+        if (member.id() != Member.EVENT_ID) {
+            return openText(member.id());
+        }
+        RecordKeys.readStreamId(reader.wrap(identityArray, recordKeyOffset, keyOffset - recordKeyOffset));
+        return reader;
     }
 
     private ByteReader openText(int fieldId) {
         return fieldId == primaryKeyId
                 ? reader.wrap(identityArray, keyOffset, keyLength)
-                : reader.wrap(
-                        values.getTextArray(fieldId), values.getTextOffset(fieldId), values.getTextLength(fieldId));
+                : values.openText(fieldId, reader);
     }
 }

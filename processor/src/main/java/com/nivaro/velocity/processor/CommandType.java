@@ -35,14 +35,23 @@ enum CommandType {
     /** A conflicting event that raises {@link EventRecord#conflictTime}: the sized record key, the record's value. */
     RECORD_CONFLICT(13),
 
+    /** A {@link #DECIDE} that release 0.1.0 logged. It is evaluated under the rules of that release. */
+    LEGACY_DECIDE(30),
+
+    /** The same for a {@link #GUARDED_APPEND}. */
+    LEGACY_GUARDED_APPEND(31),
+
     /**
      * A new decision on an event or a key: the sized decision body, a snapshot of {@link KeyStateUpdates}, then the
      * event's record value unless there is none.
      */
-    DECIDE(30),
+    DECIDE(33),
 
-    /** A new event with a decision: the sized decision body, a snapshot, then the body of an {@link #APPEND}. */
-    GUARDED_APPEND(31),
+    /**
+     * A new event with a decision: the sized decision body, a snapshot, then the body of an {@link #APPEND}. It is
+     * refused when it is applied if the decision needs a window that no longer covers the event.
+     */
+    GUARDED_APPEND(34),
 
     /** A repeated event with a decision: the sized outcome record, then the body of a {@link #DUPLICATE}. */
     GUARDED_DUPLICATE(32),

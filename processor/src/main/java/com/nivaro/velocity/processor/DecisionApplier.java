@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies decisions. The updates, the outcome and its feed record take effect in one command. */
 final class DecisionApplier {
+    static final String LATE_EVENT_MESSAGE = "time is before the current window of an aggregate that the decision"
+            + " reads, so the event cannot be checked against its own period";
+
     private final Schema schema;
     private final PartitionComponents components;
     private final ApplyProgress progress;
@@ -19,6 +22,7 @@ final class DecisionApplier {
     private final EventApplier events;
     private final EventAggregator aggregator;
     private final FirstAnswers firstAnswers;
+    private final DecisionEvaluator[] evaluatorByStream;
     private final WindowOperation primaryKey = new WindowOperation();
 
     DecisionApplier(Schema schema, PartitionComponents components, EventApplier events) {
@@ -29,10 +33,12 @@ final class DecisionApplier {
         progress = components.progress();
         records = components.records();
         firstAnswers = new FirstAnswers(progress, records);
+        evaluatorByStream =
+                schema.getStreams().stream().map(DecisionEvaluator::new).toArray(DecisionEvaluator[]::new);
     }
 
     /** Applies a {@link CommandType#DECIDE}, and returns the value of the outcome record. */
-    byte[] applyDecision(ByteReader command) {
+    byte[] applyDecision(ByteReader command, boolean isLegacy) {
         DecisionBody body = DecisionBody.decode(command.readSizedBytes());
         byte[] state = components.stateUpdates().resolveSnapshot(body.createStateKey(), command);
         EventRecord event =
@@ -43,7 +49,7 @@ final class DecisionApplier {
         } else if (event != null && event.isRejected()) {
             verdict = Verdict.decline(DecisionDefinition.EVENT_REJECTED);
         } else {
-            verdict = evaluateDecision(body, event, state);
+            verdict = evaluateDecision(body, event, state, isLegacy);
         }
         FieldValues values = event == null ? null : loadValues(body, event);
         EventRecord updatedEvent = verdict.updatedEvent();
@@ -54,16 +60,16 @@ final class DecisionApplier {
             aggregator.correctEvent(eventKey, updatedEvent, values, updatedValues);
             values = updatedValues;
         }
-        byte[] outcome = recordOutcome(body, body.computeDecisionId(), verdict, values, state);
+        byte[] outcome = recordOutcome(body, body.computeDecisionId(), verdict, values, state, isLegacy);
         records.putRecord(body.createOutcomeKey(), outcome);
         return outcome;
     }
 
     /**
-     * Applies a {@link CommandType#GUARDED_APPEND}, and returns the value of the outcome record. Unless {@code
-     * appendAnswer} is null, it receives the rest of the answer.
+     * Applies a {@link CommandType#GUARDED_APPEND}, and returns the value of the outcome record, or null if the event is
+     * too late and has no effect. Unless {@code appendAnswer} is null, it receives the rest of the answer.
      */
-    byte[] applyGuardedAppend(ByteReader command, @Nullable ByteWriter appendAnswer) {
+    byte @Nullable [] applyGuardedAppend(ByteReader command, boolean isLegacy, @Nullable ByteWriter appendAnswer) {
         DecisionBody body = DecisionBody.decode(command.readSizedBytes());
         byte[] state = components.stateUpdates().resolveSnapshot(body.createStateKey(), command);
         int recordKeyOffset = command.getOffset();
@@ -73,10 +79,13 @@ final class DecisionApplier {
         windows.decodeKey(windows.getWindowsIndex(body.streamId(), 0), command, primaryKey);
         int flags = command.readByte();
         EventRecord sentEvent = readNewEvent((flags & PreparedAppend.FLAG_HAS_TIME) != 0, command);
-        Verdict verdict = evaluateDecision(body, sentEvent, state);
+        Verdict verdict = evaluateDecision(body, sentEvent, state, isLegacy);
+        if (evaluatorByStream[body.streamId()].isEventTooLate()) {
+            return null;
+        }
         EventRecord event = Objects.requireNonNullElse(verdict.updatedEvent(), sentEvent);
         FieldValues values = loadValues(body, event);
-        byte[] outcome = recordOutcome(body, body.computeAppendDecisionId(event), verdict, values, state);
+        byte[] outcome = recordOutcome(body, body.computeAppendDecisionId(event), verdict, values, state, isLegacy);
         boolean isRejected = !verdict.isApproved() && verdict.updatedEvent() == null;
         records.putRecord(body.createEventKey(), event.encodeWithOutcome(outcome, isRejected));
         boolean excludesCurrent = (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0;
@@ -104,17 +113,20 @@ final class DecisionApplier {
     }
 
     /** Leaves the totals of the primary key loaded. */
-    private Verdict evaluateDecision(DecisionBody body, @Nullable EventRecord event, byte[] state) {
-        long logTime = progress.getLogTime();
+    private Verdict evaluateDecision(DecisionBody body, @Nullable EventRecord event, byte[] state, boolean isLegacy) {
         KeyWindows primary = components.windows().getWindows(body.streamId(), 0);
-        primary.loadTotals(body.array(), body.keyOffset(), body.keyLength(), logTime);
-        return new DecisionEvaluator(getStream(body), body, event, state, primary.getTotalsByName(), logTime)
-                .evaluateDecision();
+        return evaluatorByStream[body.streamId()].evaluateDecision(
+                body, event, state, primary, progress.getLogTime(), isLegacy);
     }
 
     /** Stores the state after {@code verdict} and the feed record, and returns the value of the outcome record. */
     private byte[] recordOutcome(
-            DecisionBody body, byte[] decisionId, Verdict verdict, @Nullable FieldValues eventValues, byte[] state) {
+            DecisionBody body,
+            byte[] decisionId,
+            Verdict verdict,
+            @Nullable FieldValues eventValues,
+            byte[] state,
+            boolean isLegacy) {
         byte[] updatedState = verdict.updatedState();
         if (updatedState != null) {
             byte[] stateKey = body.createStateKey();
@@ -123,8 +135,12 @@ final class DecisionApplier {
         }
         FieldValues stateValues =
                 KeyStateRecord.decodeValue(getStream(body), updatedState == null ? state : updatedState);
-        byte[] outcome =
-                OutcomeRecord.encodeValue(progress, body, verdict.reason(), decisionId, eventValues, stateValues);
+        byte[] usedBody = isLegacy
+                ? body.array()
+                : body.encodeWithDefaults(
+                        getStream(body).decisions().get(body.decisionId()).parameters());
+        byte[] outcome = OutcomeRecord.encodeValue(
+                progress, body, usedBody, verdict.reason(), decisionId, eventValues, stateValues);
         records.putRecord(components.feed().addOutcome(body.streamId()), outcome);
         return outcome;
     }

@@ -1,11 +1,13 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.PackedText;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A validated decision body of {@code docs/protocol.md}, which fills {@code array}, and the offsets of its parts. The
@@ -86,12 +88,21 @@ record DecisionBody(
         return RecordKeys.createEventKey(streamId, identity.getArray(), 0, identity.getSize());
     }
 
-    String getKey() {
-        return readText(keyOffset);
+    /** Loads the parameters as sent and their defaults into {@code values}, and returns it. */
+    FieldValues loadParameters(FieldValues values) {
+        values.loadFields(array, parametersOffset, array.length - parametersOffset);
+        return values;
     }
 
-    String getEventId() {
-        return readText(eventIdOffset);
+    /** Returns the body with the default of each parameter that the request omits. */
+    byte[] encodeWithDefaults(List<FieldDefinition> parameters) {
+        if (parameters.isEmpty()) {
+            return array;
+        }
+        FieldValues values = loadParameters(new FieldValues(parameters));
+        ByteWriter body = new ByteWriter().writeBytes(array, 0, parametersOffset);
+        parameters.forEach(parameter -> values.writeField(parameter, body));
+        return body.toByteArray();
     }
 
     /** Returns what a binding fixes: the SHA-256 of the {@code var} stream and the {@code text} primary key. */

@@ -1,7 +1,9 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.expression.Evaluator;
+import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.schema.DecisionDefinition;
-import com.nivaro.velocity.processor.schema.Expression;
+import com.nivaro.velocity.processor.schema.DecisionTarget;
 import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteWriter;
@@ -12,7 +14,10 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Evaluates one decision. It changes no state and does not throw. */
+/**
+ * Evaluates the decisions of one stream. It changes no state and does not throw. An approval that updates nothing
+ * allocates nothing.
+ */
 final class DecisionEvaluator {
     /**
      * The result of a decision.
@@ -22,6 +27,8 @@ final class DecisionEvaluator {
      * @param updatedState the value of the key state's record; null unless the decision sets a state field
      */
     record Verdict(String reason, @Nullable EventRecord updatedEvent, byte @Nullable [] updatedState) {
+        private static final Verdict APPROVED = new Verdict("", null, null);
+
         static Verdict decline(String reason) {
             return new Verdict(reason, null, null);
         }
@@ -44,122 +51,134 @@ final class DecisionEvaluator {
     }
 
     private final StreamDefinition stream;
-    private final DecisionDefinition decision;
-    private final @Nullable EventRecord event;
-    private final FieldValues eventValues;
-    private final FieldValues stateValues;
-    private final Map<String, Object> variables;
+    private final DecisionValues values;
+    private final Evaluator evaluator;
+    private final ByteWriter updatedFields = new ByteWriter();
+    private boolean isLegacy;
+    private boolean isEventTooLate;
 
-    /** {@code event} is null for a decision on a key, and {@code state} is the value of the key state's record. */
-    DecisionEvaluator(
-            StreamDefinition stream,
+    DecisionEvaluator(StreamDefinition stream) {
+        this.stream = stream;
+        values = new DecisionValues(stream);
+        evaluator = new Evaluator(values);
+    }
+
+    /**
+     * Leaves the totals of the key loaded in {@code primary}.
+     *
+     * @param event null for a decision on a key
+     * @param state the value of the key state's record
+     * @param isLegacyCommand whether release 0.1.0 logged the decision, which then gets the result that it had there
+     */
+    Verdict evaluateDecision(
             DecisionBody body,
             @Nullable EventRecord event,
             byte[] state,
-            Map<String, Object> aggregates,
-            long logTime) {
-        this.stream = stream;
-        this.event = event;
-        decision = stream.decisions().get(body.decisionId());
-        FieldValues parameters = new FieldValues(decision.parameters());
-        parameters.loadFields(body.array(), body.parametersOffset(), body.array().length - body.parametersOffset());
-        stateValues = KeyStateRecord.decodeValue(stream, state);
-        eventValues = new FieldValues(stream.fields());
-        Map<String, Object> eventMembers = Map.of();
-        if (event != null) {
-            eventMembers = event.loadFields(eventValues).toMap();
-            eventMembers.put(stream.getPrimaryKey().field().name(), body.getKey());
-            eventMembers.put(Expression.EVENT_ID, body.getEventId());
-            eventMembers.put(Expression.EVENT_TIME, event.time());
-        }
-        variables = Map.of(
-                Expression.PARAMETERS, parameters.toMap(),
-                Expression.EVENT, eventMembers,
-                Expression.STATE, stateValues.toMap(),
-                Expression.AGGREGATES, aggregates,
-                Expression.NOW, logTime);
+            KeyWindows primary,
+            long logTime,
+            boolean isLegacyCommand) {
+        DecisionDefinition decision = stream.decisions().get(body.decisionId());
+        isLegacy = isLegacyCommand;
+        isEventTooLate = false;
+        values.loadRequest(body, event, state);
+        values.loadAggregates(primary, logTime, decision.target() == DecisionTarget.APPEND && !isLegacy);
+        Verdict verdict = computeVerdict(decision, event);
+        values.restoreTotals();
+        return verdict;
     }
 
-    Verdict evaluateDecision() {
+    /**
+     * Returns whether the last verdict is void, because it depends on an aggregate whose window no longer covers the
+     * time of the guarded event.
+     */
+    boolean isEventTooLate() {
+        return isEventTooLate;
+    }
+
+    private Verdict computeVerdict(DecisionDefinition decision, @Nullable EventRecord event) {
         try {
-            for (DecisionDefinition.Requirement requirement : decision.requirements()) {
-                if (!(Boolean) evaluateExpression(requirement.condition())) {
-                    return createDecline(requirement.reason());
+            List<DecisionDefinition.Requirement> requirements = decision.requirements();
+            for (int index = 0; index < requirements.size(); index++) {
+                if (evaluateExpression(requirements.get(index).condition()) == 0) {
+                    return createDecline(requirements.get(index).reason(), decision, event);
                 }
             }
-            return new Verdict("", updateEvent(decision.eventUpdates()), updateState());
+            return decision.eventUpdates().isEmpty() && decision.stateUpdates().isEmpty()
+                    ? Verdict.APPROVED
+                    : new Verdict(
+                            "", updateEvent(event, decision.eventUpdates()), updateState(decision.stateUpdates()));
         } catch (EvaluationException exception) {
-            return createDecline(exception.reason);
+            return createDecline(exception.reason, decision, event);
         }
     }
 
     /** An event that {@code on_decline} fails to mark would look approved, so it is rejected instead. */
-    private Verdict createDecline(String reason) {
+    private Verdict createDecline(String reason, DecisionDefinition decision, @Nullable EventRecord event) {
         try {
-            return new Verdict(reason, updateEvent(decision.declineUpdates()), null);
+            return new Verdict(reason, updateEvent(event, decision.declineUpdates()), null);
         } catch (EvaluationException _) {
             return Verdict.decline(reason);
         }
     }
 
-    private @Nullable EventRecord updateEvent(Map<Integer, Expression> updates) throws EvaluationException {
+    private @Nullable EventRecord updateEvent(@Nullable EventRecord event, Map<Integer, Expression> updates)
+            throws EvaluationException {
         return event == null || updates.isEmpty()
                 ? null
-                : event.withMutableFields(encodeUpdatedFields(stream.fields(), eventValues, updates));
+                : event.withMutableFields(encodeUpdatedFields(stream.fields(), values.getEvent(), updates));
     }
 
-    private byte @Nullable [] updateState() throws EvaluationException {
-        return decision.stateUpdates().isEmpty()
+    private byte @Nullable [] updateState(Map<Integer, Expression> updates) throws EvaluationException {
+        return updates.isEmpty()
                 ? null
-                : KeyStateRecord.encodeValue(
-                        encodeUpdatedFields(stream.stateFields(), stateValues, decision.stateUpdates()));
+                : KeyStateRecord.encodeValue(encodeUpdatedFields(stream.stateFields(), values.getState(), updates));
     }
 
     /** Encodes the mutable fields that this or an earlier decision has set. The others keep following their defaults. */
     private byte[] encodeUpdatedFields(
-            List<FieldDefinition> fields, FieldValues values, Map<Integer, Expression> updates)
+            List<FieldDefinition> fields, FieldValues previous, Map<Integer, Expression> updates)
             throws EvaluationException {
-        ByteWriter encoded = new ByteWriter();
+        updatedFields.clear();
         for (FieldDefinition field : fields) {
             Expression update = updates.get(field.id());
             if (update != null) {
-                if (!tryWriteField(field, evaluateExpression(update), encoded)) {
+                if (!tryWriteField(field, evaluateExpression(update))) {
                     throw new EvaluationException(DecisionDefinition.UPDATE_OUT_OF_RANGE);
                 }
-            } else if (field.mutable() && values.isStored(field.id())) {
-                values.writeField(field, encoded);
+            } else if (field.mutable() && previous.isStored(field.id())) {
+                previous.writeField(field, updatedFields);
             }
         }
-        if (encoded.getSize() > Limits.MAX_EVENT_BYTES) {
+        if (updatedFields.getSize() > Limits.MAX_EVENT_BYTES) {
             throw new EvaluationException(DecisionDefinition.UPDATE_OUT_OF_RANGE);
         }
-        return encoded.toByteArray();
+        return updatedFields.toByteArray();
     }
 
-    private Object evaluateExpression(Expression expression) throws EvaluationException {
-        if (expression.exceedsCostLimit(variables)) {
+    private long evaluateExpression(Expression expression) throws EvaluationException {
+        if (evaluator.exceedsCostLimit(expression)) {
             throw new EvaluationException(DecisionDefinition.COST_LIMIT_EXCEEDED);
         }
-        Object result = expression.evaluate(variables);
-        if (result == null) {
+        long result = evaluator.evaluateExpression(expression, isLegacy);
+        if (evaluator.hasFailed()) {
+            isEventTooLate |= evaluator.hasReadExpiredMember();
             throw new EvaluationException(DecisionDefinition.EXPRESSION_ERROR);
         }
         return result;
     }
 
-    /** Returns whether {@code value} is valid for {@code field}. */
-    private static boolean tryWriteField(FieldDefinition field, Object value, ByteWriter writer) {
-        FieldValues.writeHeader(field, writer);
-        if (value instanceof String text) {
-            try {
-                PackedText.write(writer, text);
-                return true;
-            } catch (VelocityException exception) {
-                return false;
-            }
+    /** Returns whether {@code result}, the last one of the evaluator, is valid for {@code field}. */
+    private boolean tryWriteField(FieldDefinition field, long result) {
+        FieldValues.writeHeader(field, updatedFields);
+        if (!field.isText()) {
+            updatedFields.writeSignedVarLong(result);
+            return field.isInRange(result);
         }
-        long number = value instanceof Boolean flag ? (flag ? 1 : 0) : (Long) value;
-        writer.writeSignedVarLong(number);
-        return field.isInRange(number);
+        try {
+            PackedText.write(updatedFields, evaluator.createString(result));
+            return true;
+        } catch (VelocityException exception) {
+            return false;
+        }
     }
 }

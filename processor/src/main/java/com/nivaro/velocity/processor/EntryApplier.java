@@ -138,12 +138,13 @@ final class EntryApplier {
         switch (type) {
             case BIND, RECORD_CONFLICT ->
                 components.records().putRecord(command.readSizedBytes(), command.readBytes(command.getRemaining()));
-            case DECIDE -> {
-                return decisions.applyDecision(command);
+            case DECIDE, LEGACY_DECIDE -> {
+                return decisions.applyDecision(command, type == CommandType.LEGACY_DECIDE);
             }
-            case GUARDED_APPEND -> {
+            case GUARDED_APPEND, LEGACY_GUARDED_APPEND -> {
                 appendAnswer.clear();
-                return decisions.applyGuardedAppend(command, isAnswered ? appendAnswer : null);
+                return decisions.applyGuardedAppend(
+                        command, type == CommandType.LEGACY_GUARDED_APPEND, isAnswered ? appendAnswer : null);
             }
             case GUARDED_DUPLICATE -> {
                 return command.readSizedBytes();
@@ -176,6 +177,10 @@ final class EntryApplier {
             sink.refuse(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE);
             return;
         }
+        if (type == CommandType.GUARDED_APPEND && outcome == null) {
+            sink.refuse(ErrorCode.INVALID_INPUT, DecisionApplier.LATE_EVENT_MESSAGE);
+            return;
+        }
         ByteWriter answer = sink.beginAnswer();
         if (answer == null) {
             return;
@@ -185,7 +190,8 @@ final class EntryApplier {
             OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(isReplayed));
         }
         switch (type) {
-            case GUARDED_APPEND -> answer.writeBytes(appendAnswer.getArray(), 0, appendAnswer.getSize());
+            case GUARDED_APPEND, LEGACY_GUARDED_APPEND ->
+                answer.writeBytes(appendAnswer.getArray(), 0, appendAnswer.getSize());
             case DUPLICATE, GUARDED_DUPLICATE -> events.writeDuplicateAnswer(command, answer);
             case REPLAY_ANSWER -> answer.writeBytes(command.getArray(), command.getOffset(), command.getRemaining());
             case BIND, REPEAT_BINDING -> {

@@ -4,9 +4,7 @@ import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.PackedText;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 
 /** A reusable view of validated {@code fields}, with defaults filled in. It is valid until its array changes. */
@@ -68,15 +66,9 @@ final class FieldValues {
         return offsets[id] == DEFAULT ? getTextArray(id).length : textLengths[id];
     }
 
-    /** Returns the present values by name, as {@link String}, {@link Boolean} or {@link Long}. */
-    Map<String, Object> toMap() {
-        Map<String, Object> values = new HashMap<>();
-        for (FieldDefinition field : fields) {
-            if (isPresent(field.id())) {
-                values.put(field.name(), getValue(field));
-            }
-        }
-        return values;
+    /** Points {@code text} at a string field that is present, and returns it. */
+    ByteReader openText(int id, ByteReader text) {
+        return text.wrap(getTextArray(id), getTextOffset(id), getTextLength(id));
     }
 
     /** Writes the id and the value of {@code field}, unless it is absent. */
@@ -105,15 +97,6 @@ final class FieldValues {
 
     static void writeHeader(FieldDefinition field, ByteWriter writer) {
         writer.writeVarLong(field.id() * 2L + (field.isText() ? 1 : 0));
-    }
-
-    private Object getValue(FieldDefinition field) {
-        int id = field.id();
-        return switch (field.type()) {
-            case STRING -> PackedText.read(new ByteReader(getTextArray(id), getTextOffset(id), getTextLength(id)));
-            case BOOL -> Boolean.valueOf(numbers[id] != 0);
-            case INT, TIMESTAMP -> Long.valueOf(numbers[id]);
-        };
     }
 
     private void decodeFields(ByteReader encoded) {

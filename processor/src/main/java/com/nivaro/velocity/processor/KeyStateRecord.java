@@ -20,9 +20,12 @@ final class KeyStateRecord {
 
     /** Returns the stored values and the defaults. */
     static FieldValues decodeValue(StreamDefinition stream, byte @Nullable [] value) {
-        ByteReader reader =
-                FormatVersions.readVersion(new ByteReader(value == null ? EMPTY : value), VERSION, "key state record");
-        FieldValues values = new FieldValues(stream.stateFields());
+        return loadFields(value == null ? EMPTY : value, new FieldValues(stream.stateFields()));
+    }
+
+    /** Loads the stored values and the defaults into {@code values}, and returns it. */
+    static FieldValues loadFields(byte[] value, FieldValues values) {
+        ByteReader reader = FormatVersions.readVersion(new ByteReader(value), VERSION, "key state record");
         values.loadFields(reader.getArray(), reader.getOffset(), reader.getRemaining());
         return values;
     }

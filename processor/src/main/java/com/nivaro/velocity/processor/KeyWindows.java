@@ -10,7 +10,6 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Predicate;
 
@@ -246,9 +245,9 @@ final class KeyWindows implements AutoCloseable {
         results.writeValues(answer);
     }
 
-    /** Returns the loaded totals by aggregate name, without those that are null, are incomplete or exceed 64 bits. */
-    Map<String, Object> getTotalsByName() {
-        return results.getValuesByName();
+    /** Returns the view of the loaded totals. */
+    AggregateResults getResults() {
+        return results;
     }
 
     @Override

@@ -6,9 +6,13 @@ import com.nivaro.velocity.protocol.Position;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The value of an outcome's record and of its feed record: {@code u8} version, then the outcome as on the wire. */
+/**
+ * The value of an outcome's record and of its feed record: {@code u8} version, then the outcome as on the wire. Its body
+ * has the parameters that were used. If the request left one to its default, the sized body as sent follows the version.
+ */
 final class OutcomeRecord {
     private static final int VERSION = 2;
+    private static final int VERSION_WITH_SENT_BODY = 3;
 
     private OutcomeRecord() {}
 
@@ -16,15 +20,21 @@ final class OutcomeRecord {
     static byte[] encodeValue(
             ApplyProgress progress,
             DecisionBody body,
+            byte[] usedBody,
             String reason,
             byte[] decisionId,
             @Nullable FieldValues eventValues,
             FieldValues stateValues) {
-        ByteWriter value = new ByteWriter(256).writeByte(VERSION);
+        ByteWriter value = new ByteWriter(256);
+        if (Arrays.equals(usedBody, body.array())) {
+            value.writeByte(VERSION);
+        } else {
+            value.writeByte(VERSION_WITH_SENT_BODY).writeSizedBytes(body.array());
+        }
         progress.writePosition(value);
         value.writeVarLong(progress.getLogTime())
-                .writeInt(body.array().length)
-                .writeBytes(body.array())
+                .writeInt(usedBody.length)
+                .writeBytes(usedBody)
                 .writeBoolean(reason.isEmpty())
                 .writeString(reason)
                 .writeBytes(decisionId);
@@ -35,11 +45,11 @@ final class OutcomeRecord {
 
     /** Returns whether the outcome was decided for exactly the request {@code body}. */
     static boolean hasBody(byte[] value, DecisionBody body) {
-        return Arrays.equals(readBody(value), body.array());
+        return Arrays.equals(readSentBody(value), body.array());
     }
 
     static int getStreamId(byte[] value) {
-        return new ByteReader(readBody(value)).readVarInt();
+        return new ByteReader(readSentBody(value)).readVarInt();
     }
 
     static void writeOutcome(byte[] value, ByteWriter answer) {
@@ -55,7 +65,10 @@ final class OutcomeRecord {
         value.endLengthPrefix(prefixOffset);
     }
 
-    private static byte[] readBody(byte[] value) {
+    private static byte[] readSentBody(byte[] value) {
+        if (value[0] == VERSION_WITH_SENT_BODY) {
+            return new ByteReader(value, 1, value.length - 1).readSizedBytes();
+        }
         ByteReader reader = openValue(value);
         Position.read(reader, 0);
         reader.readVarLong();
@@ -63,6 +76,12 @@ final class OutcomeRecord {
     }
 
     private static ByteReader openValue(byte[] value) {
-        return FormatVersions.readVersion(new ByteReader(value), VERSION, "outcome record");
+        ByteReader reader = new ByteReader(value);
+        if (value[0] != VERSION_WITH_SENT_BODY) {
+            return FormatVersions.readVersion(reader, VERSION, "outcome record");
+        }
+        reader.readByte();
+        reader.skipBytes(reader.readVarInt());
+        return reader;
     }
 }

@@ -115,6 +115,9 @@ final class LimitModel {
             conflicts.add(charge);
             return new Expectation(ErrorCode.IDENTITY_CONFLICT, false, null);
         }
+        if (charge.decision().equals("authorize") && charge.time() <= now - WINDOW_MILLIS) {
+            return new Expectation(ErrorCode.INVALID_INPUT, false, null);
+        }
         StoredCharge stored = new StoredCharge(charge);
         String card = charge.card();
         if (charge.decision().equals("authorize")) {

@@ -78,6 +78,16 @@ public final class ByteReader {
         return readByte() != 0;
     }
 
+    /** Reads a {@code u8} ordinal. */
+    public <T extends Enum<T>> T readEnum(Class<T> type) {
+        T[] constants = type.getEnumConstants();
+        int ordinal = readByte();
+        if (ordinal >= constants.length) {
+            throw new MalformedDataException("unknown %s with code=%s".formatted(type.getSimpleName(), ordinal));
+        }
+        return constants[ordinal];
+    }
+
     public int readInt() {
         return LittleEndian.getInt(array, skipBytes(Integer.BYTES));
     }

@@ -63,6 +63,12 @@ public final class ByteWriter {
         return writeByte(value ? 1 : 0);
     }
 
+    /** Writes a {@code u8} ordinal, so the order of the enum's constants is part of the format. */
+    @SuppressWarnings("EnumOrdinal")
+    public ByteWriter writeEnum(Enum<?> value) {
+        return writeByte(value.ordinal());
+    }
+
     public ByteWriter writeInt(int value) {
         int offset = reserveBytes(Integer.BYTES);
         LittleEndian.putInt(array, offset, value);

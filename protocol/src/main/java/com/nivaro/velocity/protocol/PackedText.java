@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
 
 /**
@@ -70,6 +71,32 @@ public final class PackedText {
                 .toString();
     }
 
+    /** Returns an upper bound of the length of the next text in UTF-16, without advancing. */
+    public static int getMaxCharacterCount(ByteReader reader) {
+        return Math.max(UUID_LENGTH, 2 * reader.getRemaining());
+    }
+
+    /** Like {@link #read} for a validated text, with no allocation. Returns the number of characters written. */
+    public static int readCharacters(ByteReader reader, char[] target, int targetOffset) {
+        int header = reader.readVarInt();
+        int size = getContentSize(header);
+        int start = reader.skipBytes(size);
+        byte[] array = reader.getArray();
+        if ((header & KIND_MASK) == KIND_UTF8) {
+            return decodeUtf8(array, start, start + size, target, targetOffset) - targetOffset;
+        }
+        boolean isUuid = (header & KIND_MASK) == KIND_UUID;
+        if (isUuid) {
+            Arrays.fill(target, targetOffset, targetOffset + UUID_LENGTH, '-');
+        }
+        for (int index = 0; index < size; index++) {
+            int offset = targetOffset + (isUuid ? UUID_BYTE_INDEXES[index] : 2 * index);
+            target[offset] = HexFormat.of().toHighHexDigit(array[start + index]);
+            target[offset + 1] = HexFormat.of().toLowHexDigit(array[start + index]);
+        }
+        return isUuid ? UUID_LENGTH : header >>> KIND_BITS;
+    }
+
     /** Returns whether the next text is a UUID, without advancing. */
     public static boolean isUuidNext(ByteReader reader) {
         return reader.hasRemaining() && reader.getArray()[reader.getOffset()] == (UUID_BYTES << KIND_BITS | KIND_UUID);
@@ -99,6 +126,24 @@ public final class PackedText {
             throw new MalformedDataException("text with header=%d is not in its canonical encoding".formatted(header));
         }
         return length;
+    }
+
+    /** Returns the offset in {@code target} after the last character. */
+    private static int decodeUtf8(byte[] utf8, int start, int end, char[] target, int targetOffset) {
+        int offset = targetOffset;
+        int index = start;
+        while (index < end) {
+            int codePoint = utf8[index++];
+            if (codePoint < 0) {
+                int continuationCount = Integer.numberOfLeadingZeros(~codePoint << 24) - 1;
+                codePoint &= 0x3F >> continuationCount;
+                for (; continuationCount > 0; continuationCount--) {
+                    codePoint = codePoint << 6 | (utf8[index++] & 0x3F);
+                }
+            }
+            offset += Character.toChars(codePoint, target, offset);
+        }
+        return offset;
     }
 
     /** Converts first and checks once: a branch per random hexadecimal digit would often be mispredicted. */

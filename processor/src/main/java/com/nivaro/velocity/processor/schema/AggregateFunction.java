@@ -2,7 +2,7 @@ package com.nivaro.velocity.processor.schema;
 
 import java.util.Locale;
 
-/** The {@code function} of an aggregate. */
+/** The {@code function} of an aggregate. The ordinal is stored, so add constants only at the end. */
 public enum AggregateFunction {
     COUNT,
     SUM,

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -7,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -83,16 +83,9 @@ final class AggregateParser {
     }
 
     private EventFilter compileFilter(YamlValue where) {
-        ExpressionCompiler compiler = new ExpressionCompiler(fields);
-        Expression condition = compiler.compileExpression(where, FieldType.BOOL);
-        Set<String> memberNames = compiler.listSelectedNames(where);
-        return new EventFilter(
-                where.getText(),
-                condition,
-                fields.stream()
-                        .filter(field -> memberNames.contains(field.name()))
-                        .toList(),
-                memberNames.contains(Expression.EVENT_ID));
+        Expression condition = new ExpressionCompiler(Members.listEventMembers(fields)).compileCondition(where);
+        return EventFilter.create(
+                where.getText(), condition, fields, where.document().isLegacy());
     }
 
     private static int parseCap(@Nullable YamlValue cap) {

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.expression.Evaluator;
+import com.nivaro.velocity.processor.expression.Expression;
+import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -31,10 +34,10 @@ public record DecisionDefinition(
     /** The reason of a decline because the append of the target event was declined and counts in no aggregate. */
     public static final String EVENT_REJECTED = "event_rejected";
 
-    /** The reason of a decline because an expression overflowed, divided by zero or read an absent value. */
+    /** The reason of a decline because an expression overflowed, divided by zero, or depends on an absent or capped value. */
     public static final String EXPRESSION_ERROR = "expression_error";
 
-    /** The reason of a decline because of {@link Expression#exceedsCostLimit}. */
+    /** The reason of a decline because of {@link Evaluator#exceedsCostLimit}. */
     public static final String COST_LIMIT_EXCEEDED = "cost_limit_exceeded";
 
     /** The reason of a decline because an updated value violates the limits of its field. */
@@ -49,7 +52,8 @@ public record DecisionDefinition(
                         requirements.stream().map(Requirement::condition),
                         Stream.of(eventUpdates, stateUpdates, declineUpdates)
                                 .flatMap(updates -> updates.values().stream()))
-                .flatMap(expression -> expression.getAggregateNames().stream())
+                .flatMap(expression -> expression.listMembers(Member.Variable.AGGREGATES).stream())
+                .map(Member::name)
                 .distinct()
                 .sorted()
                 .toList();

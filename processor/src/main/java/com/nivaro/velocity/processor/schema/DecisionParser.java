@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.schema.DecisionDefinition.Requirement;
-import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -48,12 +48,12 @@ final class DecisionParser {
         List<FieldDefinition> parameters = Compatibility.parseFields(
                 decision, "parameters", false, previous == null ? null : previous.parameters());
         ExpressionCompiler compiler = new ExpressionCompiler(
-                parameters, target == DecisionTarget.KEY ? null : fields, stateFields, primaryKey);
+                Members.listDecisionMembers(target, parameters, fields, stateFields, primaryKey));
         List<Requirement> requirements = new ArrayList<>();
         for (YamlValue requirement : decision.getElementsOf("require")) {
             requirement.requireKnownKeys("condition", "reason");
             requirements.add(new Requirement(
-                    compiler.compileExpression(requirement.getMember("condition"), FieldType.BOOL),
+                    compiler.compileCondition(requirement.getMember("condition")),
                     requirement.getMember("reason").getIdentifier()));
         }
         Map<Integer, Expression> eventUpdates = new HashMap<>();
@@ -114,7 +114,7 @@ final class DecisionParser {
         if (!field.mutable()) {
             throw update.createError("only a field under mutable_fields or state can be updated");
         }
-        updates.put(field.id(), compiler.compileExpression(update, field.type()));
+        updates.put(field.id(), compiler.compileUpdate(update, field));
     }
 
     private static DecisionTarget parseTarget(YamlValue target) {

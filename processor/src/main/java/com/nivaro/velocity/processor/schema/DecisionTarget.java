@@ -1,6 +1,9 @@
 package com.nivaro.velocity.processor.schema;
 
-/** What a decision acts on. Every decision also sees the aggregates and the state of the primary key. */
+/**
+ * What a decision acts on. Every decision also sees the aggregates and the state of the primary key. The
+ * ordinal is stored, so add constants only at the end.
+ */
 public enum DecisionTarget {
     /** A stored event. An idempotency key deduplicates the request. */
     EVENT,

@@ -1,24 +1,33 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.expression.Evaluator;
+import com.nivaro.velocity.processor.expression.Expression;
+import com.nivaro.velocity.processor.expression.Member;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@code where} condition of an aggregate.
  *
- * @param source the CEL text, which identifies the filter
- * @param fields the fields that it reads
- * @param readsId whether it reads {@code event.id}
+ * @param source the CEL text. Equality is by this text, because filters with different texts have separate columns in
+ *     stored window inputs.
+ * @param isLegacy whether release 0.1.0 stored the filter, which then keeps selecting the events that it selected there
  */
-public record EventFilter(String source, Expression condition, List<FieldDefinition> fields, boolean readsId) {
-    /** An expression error, such as reading an absent field, counts as false. */
-    public boolean matches(Map<String, Object> eventMembers) {
-        return condition.evaluate(Map.of(Expression.EVENT, eventMembers)) instanceof Boolean result && result;
+public record EventFilter(String source, Expression condition, boolean readsMutableField, boolean isLegacy) {
+    static EventFilter create(String source, Expression condition, List<FieldDefinition> fields, boolean isLegacy) {
+        boolean readsMutableField = condition.listMembers(Member.Variable.EVENT).stream()
+                .anyMatch(member -> member.id() >= 0 && fields.get(member.id()).mutable());
+        return new EventFilter(source, condition, readsMutableField, isLegacy);
     }
 
-    public boolean readsMutableField() {
-        return fields.stream().anyMatch(FieldDefinition::mutable);
+    /** An expression error, such as reading an absent field, counts as false. */
+    public boolean matches(Evaluator event) {
+        return event.evaluateExpression(condition, isLegacy) != 0 && !event.hasFailed();
+    }
+
+    /** Returns whether the two filters are spellings of one {@link Expression}. */
+    public boolean hasSameMeaning(EventFilter other) {
+        return condition.equals(other.condition);
     }
 
     @Override

@@ -2,41 +2,35 @@ package com.nivaro.velocity.processor.schema;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
-import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
-import dev.cel.bundle.Cel;
-import dev.cel.bundle.CelBuilder;
-import dev.cel.bundle.CelFactory;
+import com.nivaro.velocity.processor.expression.Expression;
+import com.nivaro.velocity.processor.expression.Member;
+import com.nivaro.velocity.processor.expression.ValueType;
 import dev.cel.checker.CelStandardDeclarations;
 import dev.cel.checker.CelStandardDeclarations.StandardFunction;
 import dev.cel.common.CelAbstractSyntaxTree;
 import dev.cel.common.CelOptions;
 import dev.cel.common.CelValidationException;
-import dev.cel.common.ast.CelExpr;
 import dev.cel.common.navigation.CelNavigableAst;
 import dev.cel.common.types.CelType;
 import dev.cel.common.types.CelTypeProvider;
 import dev.cel.common.types.SimpleType;
 import dev.cel.common.types.StructType;
+import dev.cel.compiler.CelCompiler;
+import dev.cel.compiler.CelCompilerBuilder;
+import dev.cel.compiler.CelCompilerFactory;
 import dev.cel.parser.CelStandardMacro;
-import dev.cel.runtime.CelEvaluationException;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
 /**
- * Compiles the CEL expressions of one decision or filter. Their cost is bounded at compile time: the text is short and there
- * are no loops or regular expressions. Calendar functions are absent because their result depends on the JDK's time
- * zone data, which may differ between replicas.
+ * Compiles the expressions of one decision or filter, with CEL's parser and type checker. Their cost is bounded at
+ * compile time: the text is short and there are no loops, regular expressions or calendar functions.
  */
 final class ExpressionCompiler {
-    static final String AGGREGATES_TYPE_NAME = "velocity.Aggregates";
-
     private static final int MAX_EXPRESSION_LENGTH = 1024;
-    private static final CelOptions OPTIONS = CelOptions.current()
+    static final CelOptions OPTIONS = CelOptions.current()
             .maxExpressionCodePointSize(MAX_EXPRESSION_LENGTH)
             .maxParseRecursionDepth(64)
             .enableHeterogeneousNumericComparisons(true)
@@ -69,125 +63,97 @@ final class ExpressionCompiler {
                     StandardFunction.ENDS_WITH)
             .build();
 
-    private final Cel cel;
+    private static final Pattern STRING_LITERAL =
+            Pattern.compile("[rR]('[^']*+'|\"[^\"]*+\")|'([^'\\\\]++|\\\\.)*+'|\"([^\"\\\\]++|\\\\.)*+\"");
+    private static final Map<Member.Variable, String> TYPE_NAMES = Map.of(
+            Member.Variable.PARAMS, "velocity.Parameters",
+            Member.Variable.EVENT, "velocity.Event",
+            Member.Variable.STATE, "velocity.State",
+            Member.Variable.AGGREGATES, "velocity.Aggregates");
 
-    /** Creates the compiler of a decision. {@code fields} is null if the decision has no event. */
-    ExpressionCompiler(
-            List<FieldDefinition> parameters,
-            @Nullable List<FieldDefinition> fields,
-            List<FieldDefinition> stateFields,
-            KeyDefinition primaryKey) {
-        this(ImmutableMap.<String, CelType>builder()
-                .put(Expression.PARAMETERS, createStruct("velocity.Parameters", getMemberTypes(parameters)))
-                .putAll(fields == null ? Map.of() : Map.of(Expression.EVENT, createEventType(fields)))
-                .put(Expression.STATE, createStruct("velocity.State", getMemberTypes(stateFields)))
-                .put(Expression.AGGREGATES, createAggregatesType(primaryKey))
-                .put(Expression.NOW, SimpleType.INT)
-                .buildOrThrow());
-    }
+    private final List<Member> members;
+    private final CelCompiler compiler;
 
-    /** Creates a compiler for {@code where}, which sees only the event. */
-    ExpressionCompiler(List<FieldDefinition> fields) {
-        this(Map.of(Expression.EVENT, createEventType(fields)));
-    }
-
-    private ExpressionCompiler(Map<String, CelType> typeByVariable) {
-        CelBuilder builder = CelFactory.plannerCelBuilder()
+    /** {@code members} are those of a filter, or those of a decision, which include {@link Member#NOW}. */
+    ExpressionCompiler(List<Member> members) {
+        this.members = members;
+        CelCompilerBuilder builder = CelCompilerFactory.standardCelCompilerBuilder()
                 .setOptions(OPTIONS)
                 .setStandardDeclarations(FUNCTIONS)
-                .setStandardMacros(CelStandardMacro.HAS)
-                .setTypeProvider(new StructTypes(typeByVariable.values().stream()
-                        .filter(StructType.class::isInstance)
-                        .collect(ImmutableList.toImmutableList())));
-        typeByVariable.forEach(builder::addVar);
-        cel = builder.build();
-    }
-
-    /** Returns every NAME for which a valid expression contains {@code x.NAME}. */
-    Set<String> listSelectedNames(YamlValue source) {
-        try {
-            return CelNavigableAst.fromAst(cel.parse(source.getText()).getAst())
-                    .getRoot()
-                    .allNodes()
-                    .filter(node -> node.getKind() == CelExpr.ExprKind.Kind.SELECT)
-                    .map(node -> node.expr().select().field())
-                    .collect(Collectors.toSet());
-        } catch (CelValidationException exception) {
-            throw source.createError("invalid expression: " + exception.getMessage());
-        }
-    }
-
-    Expression compileExpression(YamlValue source, FieldType resultType) {
-        try {
-            CelAbstractSyntaxTree tree = cel.compile(source.getText()).getAst();
-            CelType expectedType = toCelType(resultType);
-            if (!tree.getResultType().equals(expectedType)) {
-                throw source.createError("the expression has type %s; expected %s"
-                        .formatted(tree.getResultType().name(), expectedType.name()));
+                .setStandardMacros(CelStandardMacro.HAS);
+        ImmutableList.Builder<CelType> structs = ImmutableList.builder();
+        for (Member.Variable variable : Member.Variable.values()) {
+            boolean isDeclared = variable == Member.Variable.EVENT
+                    ? members.stream().anyMatch(member -> member.variable() == variable)
+                    : members.contains(Member.NOW);
+            if (isDeclared && variable == Member.Variable.NOW) {
+                builder.addVar(variable.getSourceName(), SimpleType.INT);
+            } else if (isDeclared) {
+                CelType struct = createStruct(variable, members);
+                structs.add(struct);
+                builder.addVar(variable.getSourceName(), struct);
             }
-            requireStaticTypes(source, tree);
-            return new Expression(cel.createProgram(tree), toJavaClass(resultType), tree);
+        }
+        compiler = builder.setTypeProvider(new StructTypes(structs.build())).build();
+    }
+
+    Expression compileCondition(YamlValue source) {
+        return compileExpression(source, ValueType.BOOL, false);
+    }
+
+    Expression compileUpdate(YamlValue source, FieldDefinition field) {
+        return compileExpression(source, Members.getValueType(field), field.sensitive());
+    }
+
+    /** Returns the syntax tree with the type of each node. */
+    CelAbstractSyntaxTree checkTypes(YamlValue source, ValueType resultType) {
+        CelAbstractSyntaxTree tree;
+        try {
+            tree = compiler.compile(source.getText()).getAst();
         } catch (CelValidationException exception) {
             throw source.createError(
                     "invalid expression: " + exception.getErrors().getFirst().getMessage());
-        } catch (CelEvaluationException exception) {
-            throw source.createError("invalid expression: " + exception.getMessage());
         }
-    }
-
-    /** {@link Expression} finds the strings and aggregates that are read by their types, which {@code dyn} would hide. */
-    private static void requireStaticTypes(YamlValue source, CelAbstractSyntaxTree tree) {
+        CelType expectedType = toCelType(resultType);
+        if (!tree.getResultType().equals(expectedType)) {
+            throw source.createError("the expression has type %s; expected %s"
+                    .formatted(tree.getResultType().name(), expectedType.name()));
+        }
         if (CelNavigableAst.fromAst(tree)
                 .getRoot()
                 .allNodes()
                 .anyMatch(node -> tree.getType(node.id()).equals(Optional.of(SimpleType.DYN)))) {
             throw source.createError("invalid expression: an indexed list or map must have elements of one type");
         }
+        return tree;
     }
 
-    private static CelType createEventType(List<FieldDefinition> fields) {
-        Map<String, CelType> members = getMemberTypes(fields);
-        members.put(Expression.EVENT_ID, SimpleType.STRING);
-        members.put(Expression.EVENT_TIME, SimpleType.INT);
-        return createStruct("velocity.Event", members);
+    private Expression compileExpression(YamlValue source, ValueType resultType, boolean isResultSensitive) {
+        CelAbstractSyntaxTree tree = checkTypes(source, resultType);
+        if (source.hasFoldedLines()
+                && STRING_LITERAL.matcher(source.getText()).replaceAll("").contains("//")) {
+            source.reportDefect("YAML joins these lines, so a // comment would hide the lines after it;"
+                    + " remove the comment, or start the value with |");
+        }
+        Expression expression = Expression.create(new InstructionBuilder(tree, members).buildRoot(source), members);
+        SensitiveValues.findMisuse(expression, isResultSensitive).ifPresent(source::reportDefect);
+        return expression;
     }
 
-    private static CelType createAggregatesType(KeyDefinition key) {
-        Map<Class<?>, CelType> typeByClass = Map.of(
-                Long.class, SimpleType.INT,
-                Double.class, SimpleType.DOUBLE,
-                String.class, SimpleType.STRING,
-                Boolean.class, SimpleType.BOOL);
-        Map<String, CelType> members = new HashMap<>();
-        key.aggregates()
-                .forEach(aggregate -> members.put(aggregate.name(), typeByClass.get(aggregate.getValueClass())));
-        return createStruct(AGGREGATES_TYPE_NAME, members);
+    private static CelType createStruct(Member.Variable variable, List<Member> members) {
+        ImmutableMap<String, CelType> types = members.stream()
+                .filter(member -> member.variable() == variable)
+                .collect(ImmutableMap.toImmutableMap(Member::name, member -> toCelType(member.type())));
+        return StructType.create(
+                TYPE_NAMES.get(variable), types.keySet(), name -> Optional.ofNullable(types.get(name)));
     }
 
-    private static Map<String, CelType> getMemberTypes(List<FieldDefinition> fields) {
-        Map<String, CelType> members = new HashMap<>();
-        fields.forEach(field -> members.put(field.name(), toCelType(field.type())));
-        return members;
-    }
-
-    private static CelType createStruct(String name, Map<String, CelType> members) {
-        ImmutableMap<String, CelType> types = ImmutableMap.copyOf(members);
-        return StructType.create(name, types.keySet(), member -> Optional.ofNullable(types.get(member)));
-    }
-
-    private static CelType toCelType(FieldType type) {
+    private static CelType toCelType(ValueType type) {
         return switch (type) {
             case STRING -> SimpleType.STRING;
             case BOOL -> SimpleType.BOOL;
-            case INT, TIMESTAMP -> SimpleType.INT;
-        };
-    }
-
-    private static Class<?> toJavaClass(FieldType type) {
-        return switch (type) {
-            case STRING -> String.class;
-            case BOOL -> Boolean.class;
-            case INT, TIMESTAMP -> Long.class;
+            case DOUBLE -> SimpleType.DOUBLE;
+            default -> SimpleType.INT;
         };
     }
 

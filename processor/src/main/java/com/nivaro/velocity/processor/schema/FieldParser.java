@@ -33,9 +33,8 @@ final class FieldParser {
             defaultValue = declaration.findMember("default");
             YamlValue sensitiveValue = declaration.findMember("sensitive");
             sensitive = sensitiveValue != null && sensitiveValue.getBoolean();
-            if (sensitive && (mutable || defaultValue != null)) {
-                throw declaration.createError(
-                        "a sensitive field is hashed by the client, so it can have no default and cannot be set by a decision");
+            if (sensitive && defaultValue != null) {
+                throw declaration.createError("a sensitive field is stored as a hash, so it can have no default");
             }
         }
         if (min > max) {

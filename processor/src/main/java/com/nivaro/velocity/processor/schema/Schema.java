@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor.schema;
 
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +23,13 @@ public final class Schema {
     private Schema(SchemaSource source, String sourceName, List<Schema> earlierVersions) {
         this.source = source;
         this.earlierVersions = earlierVersions;
-        YamlValue root = YamlValue.parse(source.text(), sourceName);
-        root.requireKnownKeys("streams");
-        streams = parseStreams(root, earlierVersions.isEmpty() ? List.of() : earlierVersions.getLast().streams);
-        fingerprint = root.computeFingerprint();
+        CompiledSchema compiled = SchemaCompiler.compileSchema(
+                source.text(),
+                sourceName,
+                earlierVersions.isEmpty() ? List.of() : earlierVersions.getLast().streams,
+                true);
+        streams = compiled.streams();
+        fingerprint = compiled.fingerprint();
         descriptor = new SchemaDescriptor(
                 earlierVersions.size() + 1L,
                 streams.stream().map(StreamDefinition::toDescriptor).toList());
@@ -103,19 +105,5 @@ public final class Schema {
 
     public boolean hasRetention() {
         return streams.stream().anyMatch(StreamDefinition::hasRetention);
-    }
-
-    private static List<StreamDefinition> parseStreams(YamlValue root, List<StreamDefinition> previous) {
-        List<StreamDefinition> streams = new ArrayList<>();
-        List<String> previousNames =
-                previous.stream().map(StreamDefinition::name).toList();
-        for (YamlValue stream : Compatibility.sortById(root, "stream", root.getMembersOf("streams"), previousNames)) {
-            int id = streams.size();
-            streams.add(StreamParser.parseStream(stream, id, id < previous.size() ? previous.get(id) : null));
-        }
-        if (streams.isEmpty()) {
-            throw root.createError("expected at least one stream");
-        }
-        return List.copyOf(streams);
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.protocol.HashAlgorithm;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.List;
 
@@ -9,6 +10,7 @@ import java.util.List;
  * @param stateFields the values that decisions keep for each primary key
  * @param requiredDecisionId the decision that every append must name, or {@link #NO_DECISION}
  * @param retentionMillis how long after its time an event is stored, or {@link #NO_RETENTION}
+ * @param hashAlgorithm of its sensitive values; it never changes
  */
 public record StreamDefinition(
         int id,
@@ -18,7 +20,8 @@ public record StreamDefinition(
         List<FieldDefinition> stateFields,
         List<DecisionDefinition> decisions,
         int requiredDecisionId,
-        long retentionMillis) {
+        long retentionMillis,
+        HashAlgorithm hashAlgorithm) {
     public static final int NO_DECISION = -1;
 
     /** Events are stored for ever. */

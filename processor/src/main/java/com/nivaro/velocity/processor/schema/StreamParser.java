@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.protocol.HashAlgorithm;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +44,12 @@ final class StreamParser {
                 stateFields,
                 decisions,
                 DecisionParser.parseRequiredDecision(stream, decisions),
-                retentionMillis);
+                retentionMillis,
+                previous != null ? previous.hashAlgorithm() : selectHashAlgorithm(stream));
+    }
+
+    private static HashAlgorithm selectHashAlgorithm(YamlValue newStream) {
+        return newStream.document().isLegacy() ? HashAlgorithm.SIPHASH : HashAlgorithm.AES_CMAC;
     }
 
     private static List<FieldDefinition> parseFields(YamlValue stream, @Nullable List<FieldDefinition> previous) {
@@ -55,7 +61,7 @@ final class StreamParser {
         for (YamlValue declaration :
                 Compatibility.sortById(stream, "field", declarations, Compatibility.listNames(previous))) {
             String name = declaration.name();
-            if (name.equals(Expression.EVENT_ID) || name.equals(Expression.EVENT_TIME)) {
+            if (Members.isReservedName(name)) {
                 throw declaration.createError("the name is reserved: every event has an id and a time");
             }
             if (Compatibility.listNames(fields).contains(name)) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.schema;
 
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.TimeZoneRules;
 import java.time.DateTimeException;
 import java.time.Duration;
 import java.time.ZoneId;
@@ -70,9 +71,10 @@ final class WindowParser {
         return duration.toMillis();
     }
 
-    private static ZoneId parseZone(YamlValue zone) {
+    private static TimeZoneRules parseZone(YamlValue zone) {
         try {
-            return ZoneId.of(zone.getText());
+            TimeZoneRules legacyRules = zone.document().isLegacy() ? LegacyTimeZones.findRules(zone.getText()) : null;
+            return legacyRules != null ? legacyRules : TimeZoneRules.copyFromJdk(ZoneId.of(zone.getText()));
         } catch (DateTimeException exception) {
             throw zone.createError("unknown time zone '%s'; expected a name such as UTC or America/New_York"
                     .formatted(zone.getText()));

@@ -10,6 +10,11 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
+import org.snakeyaml.engine.v2.api.lowlevel.Parse;
+import org.snakeyaml.engine.v2.common.ScalarStyle;
+import org.snakeyaml.engine.v2.events.CollectionStartEvent;
+import org.snakeyaml.engine.v2.events.Event;
+import org.snakeyaml.engine.v2.events.ScalarEvent;
 import org.snakeyaml.engine.v2.exceptions.Mark;
 import org.snakeyaml.engine.v2.exceptions.MarkedYamlEngineException;
 import org.snakeyaml.engine.v2.exceptions.YamlEngineException;
@@ -26,15 +31,18 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  * @param name the mapping key of the node, or that of its sequence
  * @param line the line of that key, or of the sequence element
  */
-record YamlValue(String sourceName, String name, int line, Node node) {
+record YamlValue(SchemaDocument document, String name, int line, Node node) {
     private static final Pattern IDENTIFIER = Pattern.compile("[A-Za-z][A-Za-z0-9_]{0,63}");
+    private static final Pattern STANDARD_TAG = Pattern.compile("tag:yaml\\.org,2002:(str|int|bool|map|seq)");
 
-    static YamlValue parse(String yamlText, String sourceName) {
+    static YamlValue parse(String yamlText, SchemaDocument document) {
+        String sourceName = document.getSourceName();
         try {
             Node root = new Compose(LoadSettings.builder().build())
                     .composeString(yamlText)
                     .orElseThrow(() -> new SchemaException(sourceName, 1, "the schema is empty"));
-            return new YamlValue(sourceName, "schema", getLine(root.getStartMark()), root);
+            checkNodeProperties(yamlText, document);
+            return new YamlValue(document, "schema", getLine(root.getStartMark()), root);
         } catch (MarkedYamlEngineException exception) {
             throw new SchemaException(
                     sourceName, getLine(exception.getProblemMark()), "invalid YAML: " + exception.getProblem());
@@ -46,7 +54,22 @@ record YamlValue(String sourceName, String name, int line, Node node) {
     }
 
     SchemaException createError(String cause) {
-        return new SchemaException(sourceName, line, name + ": " + cause);
+        return new SchemaException(document.getSourceName(), line, name + ": " + cause);
+    }
+
+    /** See {@link SchemaDocument#reportDefect}. */
+    void reportDefect(String cause) {
+        document.reportDefect(line, name + ": " + cause);
+    }
+
+    /** Returns whether the value is a scalar of several lines, which YAML has joined with spaces. */
+    boolean hasFoldedLines() {
+        if (!(node instanceof ScalarNode scalar) || scalar.getScalarStyle() == ScalarStyle.LITERAL) {
+            return false;
+        }
+        // A block scalar starts at its indicator, and ends at the start of the line after its text.
+        int markerLineCount = scalar.getScalarStyle() == ScalarStyle.FOLDED ? 2 : 0;
+        return getLine(node.getEndMark()) - getLine(node.getStartMark()) > markerLineCount;
     }
 
     boolean isScalar() {
@@ -61,8 +84,8 @@ record YamlValue(String sourceName, String name, int line, Node node) {
         Map<String, YamlValue> members = new LinkedHashMap<>();
         for (NodeTuple tuple : mapping.getValue()) {
             int keyLine = getLine(tuple.getKeyNode().getStartMark());
-            String key = new YamlValue(sourceName, name, keyLine, tuple.getKeyNode()).getIdentifier();
-            YamlValue member = new YamlValue(sourceName, key, keyLine, tuple.getValueNode());
+            String key = new YamlValue(document, name, keyLine, tuple.getKeyNode()).getIdentifier();
+            YamlValue member = new YamlValue(document, key, keyLine, tuple.getValueNode());
             if (members.put(key, member) != null) {
                 throw member.createError("duplicate key");
             }
@@ -86,7 +109,7 @@ record YamlValue(String sourceName, String name, int line, Node node) {
             throw member.createError("expected a sequence");
         }
         return sequence.getValue().stream()
-                .map(element -> new YamlValue(sourceName, key, getLine(element.getStartMark()), element))
+                .map(element -> new YamlValue(document, key, getLine(element.getStartMark()), element))
                 .toList();
     }
 
@@ -151,6 +174,29 @@ record YamlValue(String sourceName, String name, int line, Node node) {
         HashStream64 hash = Hashing.komihash5_0().hashStream();
         hashNode(node, hash);
         return hash.getAsLong();
+    }
+
+    /** YAML removes a tag or an anchor from the start of an unquoted value, so {@code ! a} would mean {@code a}. */
+    private static void checkNodeProperties(String yamlText, SchemaDocument document) {
+        for (Event event : new Parse(LoadSettings.builder().build()).parseString(yamlText)) {
+            Optional<String> tag = switch (event) {
+                case ScalarEvent scalar -> scalar.getTag();
+                case CollectionStartEvent collection -> collection.getTag();
+                default -> Optional.empty();
+            };
+            if (tag.filter(value -> !STANDARD_TAG.matcher(value).matches()).isPresent()) {
+                document.reportDefect(
+                        getLine(event.getStartMark()),
+                        "YAML reads an unquoted ! as a tag and removes it; put the whole expression in double quotes");
+            } else if (event instanceof ScalarEvent scalar
+                    && scalar.getAnchor()
+                            .filter(anchor -> anchor.getValue().startsWith("&"))
+                            .isPresent()) {
+                document.reportDefect(
+                        getLine(event.getStartMark()),
+                        "YAML reads an unquoted && as an anchor and removes it; put the whole expression in double quotes");
+            }
+        }
     }
 
     private static void hashNode(Node node, HashStream64 hash) {

@@ -1,9 +1,7 @@
 package com.nivaro.velocity.processor.window;
 
 import java.time.DayOfWeek;
-import java.time.Instant;
 import java.time.LocalDate;
-import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -13,25 +11,38 @@ public final class CalendarWindow implements TimeWindow {
     private record Period(long startTime, long endTime) {}
 
     private final ChronoUnit unit;
-    private final ZoneId zone;
+    private final TimeZoneRules zone;
 
     /** The latest period used. Threads may overwrite each other's value, which is safe since it is immutable. */
     private Period cachedPeriod = new Period(0, 0);
 
     /** {@code unit} is days, weeks or months. */
-    public CalendarWindow(ChronoUnit unit, ZoneId zone) {
+    public CalendarWindow(ChronoUnit unit, TimeZoneRules zone) {
         this.unit = unit;
         this.zone = zone;
     }
 
+    public ChronoUnit getUnit() {
+        return unit;
+    }
+
+    public TimeZoneRules getZone() {
+        return zone;
+    }
+
     @Override
     public long getBucketStart(long time) {
-        Period period = cachedPeriod;
-        if (time < period.startTime() || time >= period.endTime()) {
-            period = findPeriod(time);
-            cachedPeriod = period;
-        }
-        return period.startTime();
+        return getPeriod(time).startTime();
+    }
+
+    @Override
+    public long getExpiryTime(long time) {
+        return getPeriod(time).endTime();
+    }
+
+    @Override
+    public boolean hasSameMeaning(TimeWindow other) {
+        return other instanceof CalendarWindow window && unit == window.unit && zone.hasSameOffsets(window.zone);
     }
 
     @Override
@@ -54,21 +65,26 @@ public final class CalendarWindow implements TimeWindow {
         return "Calendar[unit=%s, zone=%s]".formatted(unit, zone);
     }
 
+    private Period getPeriod(long time) {
+        Period period = cachedPeriod;
+        if (time < period.startTime() || time >= period.endTime()) {
+            period = findPeriod(time);
+            cachedPeriod = period;
+        }
+        return period;
+    }
+
     private Period findPeriod(long time) {
-        LocalDate date = LocalDate.ofInstant(Instant.ofEpochMilli(time), zone);
+        LocalDate date = zone.getDate(time);
         LocalDate firstDate = switch (unit) {
             case WEEKS -> date.with(DayOfWeek.MONDAY);
             case MONTHS -> date.withDayOfMonth(1);
             default -> date;
         };
         // Where clocks go back across midnight, the previous date returns after the next period has started.
-        while (getStartTime(firstDate.plus(1, unit)) <= time) {
+        while (zone.getStartTime(firstDate.plus(1, unit)) <= time) {
             firstDate = firstDate.plus(1, unit);
         }
-        return new Period(getStartTime(firstDate), getStartTime(firstDate.plus(1, unit)));
-    }
-
-    private long getStartTime(LocalDate date) {
-        return date.atStartOfDay(zone).toInstant().toEpochMilli();
+        return new Period(zone.getStartTime(firstDate), zone.getStartTime(firstDate.plus(1, unit)));
     }
 }

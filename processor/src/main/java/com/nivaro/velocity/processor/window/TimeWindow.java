@@ -13,6 +13,14 @@ public sealed interface TimeWindow permits TimeWindow.Sliding, TimeWindow.Lifeti
         return getBucketStart(asOf) - 1;
     }
 
+    /** Returns the earliest {@code asOf} at which {@code time} is no longer covered, or {@link Long#MAX_VALUE}. */
+    long getExpiryTime(long time);
+
+    /** Returns whether both windows cover the same times from now on, however they are spelled. */
+    default boolean hasSameMeaning(TimeWindow other) {
+        return equals(other);
+    }
+
     /** Returns the typical time for which an event is covered. It only paces the freeing of expired keys. */
     long getTypicalLengthMillis();
 
@@ -29,6 +37,11 @@ public sealed interface TimeWindow permits TimeWindow.Sliding, TimeWindow.Lifeti
         }
 
         @Override
+        public long getExpiryTime(long time) {
+            return getBucketStart(time) + resolutionMillis - 1 + lengthMillis;
+        }
+
+        @Override
         public long getTypicalLengthMillis() {
             return lengthMillis;
         }
@@ -39,6 +52,11 @@ public sealed interface TimeWindow permits TimeWindow.Sliding, TimeWindow.Lifeti
         @Override
         public long getBucketStart(long time) {
             return 0;
+        }
+
+        @Override
+        public long getExpiryTime(long time) {
+            return Long.MAX_VALUE;
         }
 
         @Override

@@ -26,11 +26,11 @@ class CalendarWindowTest {
         long startTime = start.toEpochMilli();
         long endTime = end.toEpochMilli();
         for (long time = endTime - 1; time >= startTime; time -= 20 * 60_000) {
-            assertThat(new CalendarWindow(unit, zone).getCutoff(time))
+            assertThat(new CalendarWindow(unit, TimeZoneRules.copyFromJdk(zone)).getCutoff(time))
                     .as("%s at time=%d", description, time)
                     .isEqualTo(startTime - 1);
         }
-        CalendarWindow window = new CalendarWindow(unit, zone);
+        CalendarWindow window = new CalendarWindow(unit, TimeZoneRules.copyFromJdk(zone));
         assertThat(window.getBucketStart(startTime)).isEqualTo(startTime);
         assertThat(window.getBucketStart(endTime)).isEqualTo(endTime);
         assertThat(window.getBucketStart(startTime - 1)).isLessThan(startTime);

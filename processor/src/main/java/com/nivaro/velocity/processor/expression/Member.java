@@ -1,0 +1,35 @@
+package com.nivaro.velocity.processor.expression;
+
+import java.util.Locale;
+
+/**
+ * A value that an expression can read, such as {@code event.amount}. Only its variable and its name are stored.
+ *
+ * @param id the id of the field, parameter or aggregate, or {@link #EVENT_ID} or {@link #EVENT_TIME}
+ * @param isSensitive whether the value is the keyed hash of a sensitive string
+ */
+public record Member(Variable variable, String name, int id, ValueType type, boolean isSensitive) {
+    public static final int EVENT_ID = -1;
+    public static final int EVENT_TIME = -2;
+
+    /** The log time in epoch milliseconds. */
+    public static final Member NOW = new Member(Variable.NOW, "", 0, ValueType.INT, false);
+
+    /** The ordinal is stored, so add constants only at the end. */
+    public enum Variable {
+        PARAMS,
+        EVENT,
+        STATE,
+        AGGREGATES,
+        NOW;
+
+        public String getSourceName() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    @Override
+    public String toString() {
+        return variable == Variable.NOW ? variable.getSourceName() : variable.getSourceName() + "." + name;
+    }
+}

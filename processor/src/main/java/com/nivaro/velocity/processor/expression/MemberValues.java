@@ -1,0 +1,23 @@
+package com.nivaro.velocity.processor.expression;
+
+import com.nivaro.velocity.protocol.ByteReader;
+
+/** The values that one evaluation reads. */
+public interface MemberValues {
+    enum Presence {
+        ABSENT,
+        EXACT,
+        /** A capped count: the true value is this number or any higher one. */
+        LOWER_BOUND,
+        /** An aggregate whose window no longer covers the time of the event that is being checked. */
+        EXPIRED
+    }
+
+    Presence getPresence(Member member);
+
+    /** Returns an integer, 0 or 1 for a boolean, or the bits of a double. The member must have a value. */
+    long getNumber(Member member);
+
+    /** Returns a reader at the {@code text} encoding of a string, valid until the next call. */
+    ByteReader openText(Member member);
+}

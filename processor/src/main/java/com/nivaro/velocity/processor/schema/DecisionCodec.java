@@ -1,0 +1,72 @@
+package com.nivaro.velocity.processor.schema;
+
+import com.nivaro.velocity.processor.expression.Expression;
+import com.nivaro.velocity.processor.expression.Member;
+import com.nivaro.velocity.processor.expression.ValueType;
+import com.nivaro.velocity.processor.schema.DecisionDefinition.Requirement;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The stored form of the decisions of one stream. See {@link SchemaCodec}. */
+record DecisionCodec(List<FieldDefinition> fields, List<FieldDefinition> stateFields, KeyDefinition primaryKey) {
+    /** Each condition starts with {@code var} flags, for options such as another key or a shadow mode. */
+    private static final int NO_CONDITION_FLAGS = 0;
+
+    static void writeDecision(DecisionDefinition decision, ByteWriter writer) {
+        writer.writeString(decision.name())
+                .writeEnum(decision.target())
+                .writeList(decision.parameters(), FieldCodec::writeField)
+                .writeList(decision.requirements(), DecisionCodec::writeRequirement);
+        writeUpdates(decision.eventUpdates(), writer);
+        writeUpdates(decision.stateUpdates(), writer);
+        writeUpdates(decision.declineUpdates(), writer);
+        writer.writeLong(decision.fingerprint()).writeBoolean(decision.isDropped());
+    }
+
+    DecisionDefinition readDecision(ByteReader reader) {
+        String name = reader.readString();
+        DecisionTarget target = reader.readEnum(DecisionTarget.class);
+        List<FieldDefinition> parameters = FieldCodec.readFields(reader);
+        List<Member> members = Members.listDecisionMembers(target, parameters, fields, stateFields, primaryKey);
+        return new DecisionDefinition(
+                name,
+                target,
+                parameters,
+                reader.readList(input -> readRequirement(input, members)),
+                readUpdates(reader, fields, members),
+                readUpdates(reader, stateFields, members),
+                readUpdates(reader, fields, members),
+                reader.readLong(),
+                reader.readBoolean());
+    }
+
+    private static void writeRequirement(Requirement requirement, ByteWriter writer) {
+        requirement.condition().write(writer.writeVarLong(NO_CONDITION_FLAGS));
+        writer.writeString(requirement.reason());
+    }
+
+    private static Requirement readRequirement(ByteReader reader, List<Member> members) {
+        int flags = reader.readVarInt();
+        FieldCodec.requireValid(flags == NO_CONDITION_FLAGS, "condition with flags=" + flags);
+        return new Requirement(Expression.read(reader, members, ValueType.BOOL), reader.readString());
+    }
+
+    private static void writeUpdates(Map<Integer, Expression> updates, ByteWriter writer) {
+        writer.writeVarLong(updates.size());
+        new TreeMap<>(updates).forEach((fieldId, update) -> update.write(writer.writeVarLong(fieldId)));
+    }
+
+    private static Map<Integer, Expression> readUpdates(
+            ByteReader reader, List<FieldDefinition> targets, List<Member> members) {
+        Map<Integer, Expression> updates = new HashMap<>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            FieldDefinition field = FieldCodec.readReference(reader, targets);
+            updates.put(field.id(), Expression.read(reader, members, Members.getValueType(field)));
+        }
+        return Map.copyOf(updates);
+    }
+}

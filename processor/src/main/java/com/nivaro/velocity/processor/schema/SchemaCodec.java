@@ -1,0 +1,176 @@
+package com.nivaro.velocity.processor.schema;
+
+import com.nivaro.velocity.processor.expression.Expression;
+import com.nivaro.velocity.processor.expression.ValueType;
+import com.nivaro.velocity.processor.window.CalendarWindow;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.TimeZoneRules;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.HashAlgorithm;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+
+/**
+ * The stored form of a {@link CompiledSchema}: a {@code u8} format version, then the members of each definition in the
+ * order of the methods below. It is complete, so reading it needs no earlier version, no parser and no time zone data.
+ * Every method that reads throws {@link MalformedDataException} for invalid input.
+ */
+public final class SchemaCodec {
+    private static final int VERSION = 1;
+
+    // A further kind of window, such as a year or a week from Sunday, takes a new code.
+    private static final int WINDOW_SLIDING = 0;
+    private static final int WINDOW_LIFETIME = 1;
+    private static final int WINDOW_CALENDAR = 2;
+    private static final List<ChronoUnit> CALENDAR_UNITS =
+            List.of(ChronoUnit.DAYS, ChronoUnit.WEEKS, ChronoUnit.MONTHS);
+
+    private SchemaCodec() {}
+
+    public static void writeSchema(CompiledSchema schema, ByteWriter writer) {
+        writeStreams(schema.streams(), writer);
+        writer.writeLong(schema.fingerprint()).writeList(schema.defects(), (defect, out) -> out.writeString(defect));
+    }
+
+    public static CompiledSchema readSchema(ByteReader reader) {
+        return new CompiledSchema(readStreams(reader), reader.readLong(), reader.readList(ByteReader::readString));
+    }
+
+    public static void writeStreams(List<StreamDefinition> streams, ByteWriter writer) {
+        writer.writeByte(VERSION).writeList(streams, SchemaCodec::writeStream);
+    }
+
+    public static List<StreamDefinition> readStreams(ByteReader reader) {
+        int version = reader.readByte();
+        if (version != VERSION) {
+            throw new MalformedDataException(
+                    "the compiled schema has format version=%s, but this release reads version=%s"
+                            .formatted(version, VERSION));
+        }
+        List<StreamDefinition> streams = FieldCodec.readIndexed(reader, id -> readStream(reader, id));
+        FieldCodec.requireValid(!streams.isEmpty(), "list of streams");
+        return streams;
+    }
+
+    public static void writeAggregate(AggregateDefinition aggregate, ByteWriter writer) {
+        writer.writeString(aggregate.name()).writeEnum(aggregate.function());
+        if (aggregate.field() != null) {
+            writer.writeVarLong(aggregate.field().id());
+        }
+        EventFilter filter = aggregate.filter();
+        writer.writeBoolean(filter != null);
+        if (filter != null) {
+            filter.condition().write(writer.writeString(filter.source()));
+            writer.writeBoolean(filter.isLegacy());
+        }
+        writeWindow(aggregate.window(), writer);
+        writer.writeVarLong(aggregate.cap());
+    }
+
+    /** {@code fields} are those of the aggregate's stream. */
+    public static AggregateDefinition readAggregate(ByteReader reader, List<FieldDefinition> fields) {
+        String name = reader.readString();
+        AggregateFunction function = reader.readEnum(AggregateFunction.class);
+        FieldDefinition field = function == AggregateFunction.COUNT ? null : FieldCodec.readReference(reader, fields);
+        EventFilter filter = reader.readBoolean()
+                ? EventFilter.create(
+                        reader.readString(),
+                        Expression.read(reader, Members.listEventMembers(fields), ValueType.BOOL),
+                        fields,
+                        reader.readBoolean())
+                : null;
+        return new AggregateDefinition(name, function, field, filter, readWindow(reader), reader.readVarInt());
+    }
+
+    private static void writeStream(StreamDefinition stream, ByteWriter writer) {
+        writer.writeString(stream.name())
+                .writeList(stream.fields(), FieldCodec::writeField)
+                .writeList(stream.keys(), SchemaCodec::writeKey)
+                .writeList(stream.stateFields(), FieldCodec::writeField)
+                .writeList(stream.decisions(), DecisionCodec::writeDecision)
+                .writeVarLong(stream.requiredDecisionId() + 1L)
+                .writeVarLong(stream.retentionMillis());
+        stream.hashAlgorithm().write(writer);
+    }
+
+    private static StreamDefinition readStream(ByteReader reader, int streamId) {
+        String name = reader.readString();
+        List<FieldDefinition> fields = FieldCodec.readFields(reader);
+        List<KeyDefinition> keys = FieldCodec.readIndexed(reader, index -> readKey(reader, streamId, index, fields));
+        FieldCodec.requireValid(!keys.isEmpty(), "list of keys");
+        List<FieldDefinition> stateFields = FieldCodec.readFields(reader);
+        List<DecisionDefinition> decisions =
+                reader.readList(new DecisionCodec(fields, stateFields, keys.getFirst())::readDecision);
+        int requiredDecisionId = reader.readVarInt() - 1;
+        FieldCodec.requireValid(requiredDecisionId < decisions.size(), "required decision");
+        return new StreamDefinition(
+                streamId,
+                name,
+                fields,
+                keys,
+                stateFields,
+                decisions,
+                requiredDecisionId,
+                reader.readVarLong(),
+                HashAlgorithm.read(reader));
+    }
+
+    private static void writeKey(KeyDefinition key, ByteWriter writer) {
+        writer.writeString(key.name())
+                .writeList(key.fields(), (field, out) -> out.writeVarLong(field.id()))
+                .writeList(key.aggregates(), SchemaCodec::writeAggregate)
+                .writeList(key.aggregateNames(), (name, out) -> out.writeString(name))
+                .writeBoolean(key.limitsValues());
+    }
+
+    private static KeyDefinition readKey(ByteReader reader, int streamId, int index, List<FieldDefinition> fields) {
+        KeyDefinition key = new KeyDefinition(
+                streamId,
+                index,
+                reader.readString(),
+                reader.readList(input -> FieldCodec.readReference(input, fields)),
+                reader.readList(input -> readAggregate(input, fields)),
+                reader.readList(ByteReader::readString),
+                reader.readBoolean());
+        FieldCodec.requireValid(
+                !key.fields().isEmpty()
+                        && key.fields().stream().allMatch(FieldDefinition::isText)
+                        && key.aggregates().stream()
+                                .map(AggregateDefinition::name)
+                                .allMatch(key.aggregateNames()::contains),
+                "key " + key.name());
+        return key;
+    }
+
+    private static void writeWindow(TimeWindow window, ByteWriter writer) {
+        switch (window) {
+            case TimeWindow.Sliding sliding ->
+                writer.writeByte(WINDOW_SLIDING)
+                        .writeVarLong(sliding.lengthMillis())
+                        .writeVarLong(sliding.resolutionMillis());
+            case TimeWindow.Lifetime _ -> writer.writeByte(WINDOW_LIFETIME);
+            case CalendarWindow calendar ->
+                calendar.getZone()
+                        .write(writer.writeByte(WINDOW_CALENDAR).writeByte(CALENDAR_UNITS.indexOf(calendar.getUnit())));
+        }
+    }
+
+    private static TimeWindow readWindow(ByteReader reader) {
+        int kind = reader.readByte();
+        return switch (kind) {
+            case WINDOW_SLIDING -> {
+                TimeWindow.Sliding sliding = new TimeWindow.Sliding(reader.readVarLong(), reader.readVarLong());
+                FieldCodec.requireValid(
+                        sliding.resolutionMillis() > 0 && sliding.resolutionMillis() <= sliding.lengthMillis(),
+                        "window");
+                yield sliding;
+            }
+            case WINDOW_LIFETIME -> new TimeWindow.Lifetime();
+            case WINDOW_CALENDAR ->
+                new CalendarWindow(FieldCodec.readReference(reader, CALENDAR_UNITS), TimeZoneRules.read(reader));
+            default -> throw new MalformedDataException("unknown window kind=%s".formatted(kind));
+        };
+    }
+}
