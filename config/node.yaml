@@ -43,8 +43,8 @@ secret_file: cluster-secret
 # Admin actions and refused requests, as JSON Lines. The node rotates the file.
 audit_log: /var/log/velocity/audit.jsonl
 
-# Off-heap memory for windows and recent records; the default is half of the machine's memory.
-# The JVM heap (4 GiB) and the block cache come on top. Give all nodes the same budget.
+# Off-heap memory for windows and recent records; the default is half of the memory that the JVM heap leaves.
+# The JVM heap (3 GiB) and the block cache come on top. Give all nodes the same budget.
 #memory_budget: 16GiB
 
 # Threads that own partitions; the default is five eighths of the CPUs.

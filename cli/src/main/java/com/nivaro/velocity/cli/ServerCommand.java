@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli;
 
 import com.nivaro.velocity.server.Node;
+import com.nivaro.velocity.server.threads.HeapLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
@@ -16,6 +17,7 @@ final class ServerCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+        HeapLimits.setDefaultSoftLimit();
         Node node = Node.start(configFile);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> closeAndExit(node), "shutdown"));
         Thread.currentThread().join();

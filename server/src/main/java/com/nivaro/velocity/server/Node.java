@@ -83,6 +83,8 @@ public final class Node implements AutoCloseable {
     /** Closed in reverse order of opening. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
+    private @Nullable HttpGateway gateway;
+
     private Node(NodeConfig config) {
         this.config = config;
     }
@@ -110,10 +112,13 @@ public final class Node implements AutoCloseable {
         return shards.stream().allMatch(ShardThread::isServing);
     }
 
-    /** Hands ownership over to other nodes, for a bounded time, and stops. */
+    /** Finishes HTTP requests and hands ownership over to other nodes, each for a bounded time, and stops. */
     @Override
     public synchronized void close() {
         if (!resources.isEmpty()) {
+            if (gateway != null) {
+                gateway.drainRequests(Duration.ofMillis(config.shutdownDelayMillis()));
+            }
             handOverPartitions();
             closeResources();
             LOGGER.info("node {} has stopped", config.nodeId());
@@ -138,7 +143,8 @@ public final class Node implements AutoCloseable {
         ClusterView view = new ClusterView(snapshot.state(), config);
         logSchemaSource(view.getSchema());
         long blockCacheBytes = Math.max(
-                CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
+                Math.min(CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / 2),
+                config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
         CheckpointStorage storage = register(new CheckpointStorage(
                 directory.getStateDirectory(), CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes)));
         Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(
@@ -195,7 +201,7 @@ public final class Node implements AutoCloseable {
         metrics.registerCollectors(registry);
         monitor.addCounterSource(metrics::addCounters);
         repeatTask(scheduler, metrics::updateHistory, SLOW_TASK_INTERVAL);
-        register(HttpGateway.start(
+        gateway = register(HttpGateway.start(
                 config.httpAddress(), localServer, self.zone(), tls, security, registry, this::isServing));
         if (pinner != null) {
             // Not earlier: thread pools are sized by the CPU count, which is that of the calling thread's affinity.

@@ -40,9 +40,14 @@ public record NodeConfig(
         long memoryBudgetBytes,
         long walSizeLimitBytes,
         long scrubIntervalMillis,
+        long shutdownDelayMillis,
         long clockOffsetMillis) {
     private static final int MAX_SHARD_COUNT = 256;
     private static final int MAX_DEFAULT_SHARD_COUNT = 16;
+
+    /** By default, HAProxy drops a server after three failed probes that are 2 s apart. */
+    private static final long DEFAULT_SHUTDOWN_DELAY_MILLIS = 7_000;
+
     private static final List<String> NODE_KEYS = List.of("id", "zone", "address");
     private static final List<String> KEYS = List.of(
             "cluster_id",
@@ -65,6 +70,7 @@ public record NodeConfig(
             "memory_budget",
             "wal_size_limit",
             "scrub_interval",
+            "shutdown_delay",
             "clock_offset");
 
     /** Reads {@code file} and the schema file that it names. Every exception names the file and the cause. */
@@ -107,6 +113,9 @@ public record NodeConfig(
                 root.hasKey("scrub_interval")
                         ? root.getDurationMillis("scrub_interval")
                         : Duration.ofDays(1).toMillis(),
+                root.hasKey("shutdown_delay")
+                        ? root.getDurationMillis("shutdown_delay")
+                        : DEFAULT_SHUTDOWN_DELAY_MILLIS,
                 root.hasKey("clock_offset") ? root.getDurationMillis("clock_offset") : 0);
     }
 
@@ -174,7 +183,9 @@ public record NodeConfig(
 
     /** The bean reports the cgroup's limit where there is one. */
     private static long computeDefaultMemoryBudget() {
-        return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() / 2;
+        long totalBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.max(totalBytes - Runtime.getRuntime().maxMemory(), totalBytes / 8) / 2;
     }
 
     private static String readText(Path file) {

@@ -16,7 +16,6 @@ import java.net.SocketAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Translates complete HTTP requests into calls of the client. Thread-safe. */
@@ -31,13 +30,13 @@ final class ApiHandler {
     private final VelocityClient client;
     private final RouteAccess access;
     private final HttpMetrics metrics;
-    private final BooleanSupplier isServing;
+    private final Readiness readiness;
 
-    ApiHandler(VelocityClient client, RouteAccess access, HttpMetrics metrics, BooleanSupplier isServing) {
+    ApiHandler(VelocityClient client, RouteAccess access, HttpMetrics metrics, Readiness readiness) {
         this.metrics = metrics;
         this.client = client;
         this.access = access;
-        this.isServing = isServing;
+        this.readiness = readiness;
     }
 
     /** Returns the response for a request whose body need not be read, or null if its credential is valid. */
@@ -55,7 +54,7 @@ final class ApiHandler {
     CompletableFuture<?> handleRequest(HttpRequest request, ByteWriter body, @Nullable SocketAddress address) {
         try {
             RequestTarget target = RequestTarget.parse(request.uri());
-            Route route = Route.find(target.segments());
+            Route route = Route.find(request.method(), target.segments());
             Caller caller = access.authorizeRequest(request, address, route, target.segments());
             if (route == null) {
                 throw new VelocityException(ErrorCode.NOT_FOUND, "no route matches the path");
@@ -73,6 +72,10 @@ final class ApiHandler {
         } catch (RuntimeException exception) {
             return CompletableFuture.failedFuture(exception);
         }
+    }
+
+    boolean isStopping() {
+        return readiness.isStopping();
     }
 
     void countResponse(Object result) {
@@ -114,11 +117,11 @@ final class ApiHandler {
             case HEALTH -> CompletableFuture.completedFuture(Map.of("status", "ok"));
             case READINESS ->
                 CompletableFuture.completedFuture(
-                        isServing.getAsBoolean() && client.isClusterKnown()
+                        readiness.answerProbe()
                                 ? Map.of("status", "ready")
                                 : Problem.of(
                                         ErrorCode.NO_QUORUM,
-                                        "this node does not serve all of its partitions; see /v1/status"));
+                                        "this node is starting, stopping or cut off; see /v1/status"));
         };
     }
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
@@ -39,6 +40,14 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
+    /** User events that ask a connection to close. Neither interrupts a request that is executing. */
+    enum Signal {
+        /** Closes at once, unless a request is executing. */
+        EVICT,
+        /** Closes after the response to any request that has begun to arrive. */
+        DRAIN
+    }
+
     private final ApiHandler api;
     private final BufferBudget budget;
     private final boolean requiresTls;
@@ -55,7 +64,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Closes the connection if a large body or response is still in transit; null while there is none. */
     private @Nullable Future<?> transferTimer;
 
-    private boolean executing;
+    private volatile boolean executing;
+
+    /** When the connection was accepted, or its last response was produced. */
+    private volatile long idleSinceNanos = System.nanoTime();
+
     private boolean responding;
     private boolean receivingBody;
     private boolean keepAlive = true;
@@ -64,6 +77,12 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         this.api = api;
         this.budget = budget;
         this.requiresTls = requiresTls;
+    }
+
+    /** Returns 0 or less if {@code channel} executes a request or is not initialized yet. Thread-safe. */
+    static long getIdleNanos(Channel channel, long nowNanos) {
+        HttpConnection connection = channel.pipeline().get(HttpConnection.class);
+        return connection == null || connection.executing ? 0 : nowNanos - connection.idleSinceNanos;
     }
 
     @Override
@@ -80,8 +99,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof ChannelInputShutdownEvent) {
             channelRead(context, event);
-        } else if (event instanceof IdleStateEvent && !executing) {
+        } else if ((event instanceof IdleStateEvent || event == Signal.EVICT) && !executing) {
             context.close();
+        } else if (event == Signal.DRAIN) {
+            keepAlive = false;
+            if (!responding) {
+                closeIfFinished(context);
+            }
         }
     }
 
@@ -200,8 +224,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void sendResponse(ChannelHandlerContext context, HttpRequest head, Object result) {
         request = null;
         body = new ByteWriter(0);
+        idleSinceNanos = System.nanoTime();
         executing = false;
         responding = true;
+        keepAlive &= !api.isStopping();
         api.countResponse(result);
         ByteBuf response = HttpResponses.encodeResponse(context.alloc(), head, result, keepAlive);
         // Responses may use twice the limit, so that new bodies are refused before finished work is discarded.

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.http;
 import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
+import com.nivaro.velocity.server.network.DescriptorBudget;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
@@ -20,14 +21,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The HTTP API of one node, on an embedded client; see {@code docs/http-api.md}. */
 public final class HttpGateway implements AutoCloseable {
-    private static final int MAX_CONNECTION_COUNT = 8_192;
+    private static final Logger LOGGER = LoggerFactory.getLogger(HttpGateway.class);
     private static final int MAX_IN_FLIGHT_REQUESTS = 131_072;
     private static final int MAX_REQUEST_LINE_BYTES = 32 * 1024;
     private static final int MAX_HEADER_BYTES = 16 * 1024;
@@ -35,11 +37,29 @@ public final class HttpGateway implements AutoCloseable {
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
     private static final long MAX_BUFFERED_BYTES = 128 * 1024 * 1024;
 
+    /** Lets a connection that is between two requests send the next, whose response announces the close. */
+    private static final Duration CLOSE_NOTICE_PERIOD = Duration.ofMillis(100);
+
+    /** The default timeout of a request. */
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
+
+    /** What bounds a gateway's memory and file descriptors. */
+    record Limits(BufferBudget buffers, int maxConnectionCount) {}
+
     private final VelocityClient client;
     private final EventLoopGroup group;
     private final Channel serverChannel;
+    private final Readiness readiness;
+    private final OpenConnections connections;
 
-    private HttpGateway(VelocityClient client, EventLoopGroup group, Channel serverChannel) {
+    private HttpGateway(
+            VelocityClient client,
+            EventLoopGroup group,
+            Channel serverChannel,
+            Readiness readiness,
+            OpenConnections connections) {
+        this.readiness = readiness;
+        this.connections = connections;
         this.client = client;
         this.group = group;
         this.serverChannel = serverChannel;
@@ -72,7 +92,9 @@ public final class HttpGateway implements AutoCloseable {
                 security,
                 metrics,
                 isServing,
-                new BufferBudget(bufferLimitBytes, TRANSFER_TIMEOUT));
+                new Limits(
+                        new BufferBudget(bufferLimitBytes, TRANSFER_TIMEOUT),
+                        DescriptorBudget.readBudget().httpConnectionCount()));
     }
 
     static HttpGateway start(
@@ -83,7 +105,7 @@ public final class HttpGateway implements AutoCloseable {
             NodeSecurity security,
             MetricsRegistry metrics,
             BooleanSupplier isServing,
-            BufferBudget budget) {
+            Limits limits) {
         VelocityClient client = VelocityClient.builder()
                 .servers(localServer)
                 .zone(zone)
@@ -94,6 +116,10 @@ public final class HttpGateway implements AutoCloseable {
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
         EventLoopGroup group =
                 NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
+        Readiness readiness =
+                new Readiness(() -> isServing.getAsBoolean() && client.isClusterKnown(), System::nanoTime);
+        HttpMetrics httpMetrics = new HttpMetrics(metrics);
+        OpenConnections connections = new OpenConnections(limits.maxConnectionCount(), httpMetrics);
         ChannelFuture bindFuture = new ServerBootstrap()
                 .group(group)
                 .channel(NettyTransport.getServerChannelClass())
@@ -101,13 +127,14 @@ public final class HttpGateway implements AutoCloseable {
                 .childOption(ChannelOption.ALLOCATOR, PooledByteBufAllocator.DEFAULT)
                 .childOption(ChannelOption.TCP_NODELAY, true)
                 .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
+                .handler(connections)
                 .childHandler(new ConnectionInitializer(
-                        new ApiHandler(client, new RouteAccess(security), new HttpMetrics(metrics), isServing),
-                        budget,
+                        new ApiHandler(client, new RouteAccess(security), httpMetrics, readiness),
+                        limits.buffers(),
                         tls))
                 .bind(address)
                 .awaitUninterruptibly();
-        HttpGateway gateway = new HttpGateway(client, group, bindFuture.channel());
+        HttpGateway gateway = new HttpGateway(client, group, bindFuture.channel(), readiness, connections);
         if (!bindFuture.isSuccess()) {
             gateway.close();
             throw new UncheckedIOException(
@@ -120,6 +147,23 @@ public final class HttpGateway implements AutoCloseable {
 
     public InetSocketAddress getAddress() {
         return (InetSocketAddress) serverChannel.localAddress();
+    }
+
+    /**
+     * Fails readiness probes, stops listening, and waits for the accepted requests.
+     *
+     * @param shutdownDelay how long to keep serving first, if a load balancer has been probing
+     */
+    public void drainRequests(Duration shutdownDelay) {
+        if (readiness.beginStop()) {
+            LOGGER.info(
+                    "/readyz is being probed, so HTTP is served for another shutdown_delay={} ms",
+                    shutdownDelay.toMillis());
+            sleepUninterruptibly(shutdownDelay);
+        }
+        serverChannel.close().awaitUninterruptibly();
+        sleepUninterruptibly(CLOSE_NOTICE_PERIOD);
+        connections.closeWhenIdle(DRAIN_TIMEOUT);
     }
 
     /** Stops listening, answers the unfinished requests with a problem, and closes the connections. */
@@ -136,11 +180,14 @@ public final class HttpGateway implements AutoCloseable {
         group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
+    private void sleepUninterruptibly(Duration duration) {
+        group.terminationFuture().awaitUninterruptibly(duration.toMillis());
+    }
+
     private static final class ConnectionInitializer extends ChannelInitializer<Channel> {
         private final ApiHandler api;
         private final BufferBudget budget;
         private final @Nullable NodeTls tls;
-        private final Semaphore connectionPermits = new Semaphore(MAX_CONNECTION_COUNT);
 
         ConnectionInitializer(ApiHandler api, BufferBudget budget, @Nullable NodeTls tls) {
             this.api = api;
@@ -150,11 +197,6 @@ public final class HttpGateway implements AutoCloseable {
 
         @Override
         protected void initChannel(Channel channel) {
-            if (!connectionPermits.tryAcquire()) {
-                channel.close();
-                return;
-            }
-            channel.closeFuture().addListener(closed -> connectionPermits.release());
             if (tls != null) {
                 channel.pipeline().addLast(tls.createHttpHandler());
             }

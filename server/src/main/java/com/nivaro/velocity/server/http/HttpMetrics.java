@@ -12,6 +12,7 @@ final class HttpMetrics {
     private final MetricsRegistry registry;
     private final Function<Route, DurationHistogram> latencies;
     private final Function<String, CounterDataPoint> errors;
+    private final CounterDataPoint connectionLimitCount;
 
     HttpMetrics(MetricsRegistry registry) {
         this.registry = registry;
@@ -22,6 +23,13 @@ final class HttpMetrics {
                 List.of(Route.values()));
         errors = registry.addCounters(
                 "velocity_http_errors_total", "HTTP responses that are a problem document.", "code", Problem.CODES);
+        connectionLimitCount = registry.addCounter(
+                "velocity_http_connection_limit_reached_total",
+                "Times that new HTTP connections had to wait until idle ones were closed.");
+    }
+
+    void countConnectionLimit() {
+        connectionLimitCount.inc();
     }
 
     void timeCall(Route route, long startNanos, CompletableFuture<?> call) {

@@ -40,6 +40,12 @@ enum Route {
         this.parameterNames = List.of(("timeout_ms " + parameterNames).strip().split(" ", -1));
     }
 
+    /** HAProxy probes with OPTIONS, and by default the path {@code /}. */
+    static @Nullable Route find(HttpMethod requestMethod, List<String> segments) {
+        Route route = find(segments);
+        return route == STATUS_PAGE && requestMethod.equals(HttpMethod.OPTIONS) ? READINESS : route;
+    }
+
     static @Nullable Route find(List<String> segments) {
         for (Route route : ROUTES) {
             if (route.matchesPath(segments)) {
@@ -50,10 +56,14 @@ enum Route {
     }
 
     boolean allowsMethod(HttpMethod requestMethod) {
-        return method.equals(requestMethod.equals(HttpMethod.HEAD) ? HttpMethod.GET : requestMethod);
+        return method.equals(requestMethod.equals(HttpMethod.HEAD) ? HttpMethod.GET : requestMethod)
+                || (isProbe() && requestMethod.equals(HttpMethod.OPTIONS));
     }
 
     String getAllowedMethods() {
+        if (isProbe()) {
+            return "GET, HEAD, OPTIONS";
+        }
         return method.equals(HttpMethod.GET) ? "GET, HEAD" : method.name();
     }
 
@@ -63,6 +73,10 @@ enum Route {
 
     List<String> getParameterNames() {
         return parameterNames;
+    }
+
+    private boolean isProbe() {
+        return this == HEALTH || this == READINESS;
     }
 
     private boolean matchesPath(List<String> segments) {

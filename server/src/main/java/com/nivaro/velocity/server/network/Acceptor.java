@@ -11,7 +11,6 @@ import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.tls.NodeTls;
-import com.sun.management.UnixOperatingSystemMXBean;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
@@ -22,7 +21,6 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -38,17 +36,14 @@ public final class Acceptor implements AutoCloseable {
     private static final long HELLO_TIMEOUT_SECONDS = 10;
     private static final long REFUSAL_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final int BACKLOG = 4096;
-    private static final int MAX_CLIENT_COUNT = 65_536;
-    private static final int MAX_HANDSHAKE_COUNT = 1024;
     private static final int MIN_READ_BYTES = 2 << 10;
     private static final int MAX_READ_BYTES = 128 << 10;
 
     private final NetworkContext context;
     private final ConnectionRouter router;
     private final EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"));
-    private final int maxClientCount = computeMaxClientCount();
+    private final DescriptorBudget descriptors = DescriptorBudget.readBudget();
     private final AtomicInteger clientCount = new AtomicInteger();
-    private final int maxHandshakeCount = Math.clamp(maxClientCount / 4, 1, MAX_HANDSHAKE_COUNT);
 
     /** The connections that have not sent HELLO, oldest first. Confined to {@link #loop}. */
     private final SequencedSet<Channel> handshakingChannels = new LinkedHashSet<>();
@@ -95,13 +90,6 @@ public final class Acceptor implements AutoCloseable {
         loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
     }
 
-    /** Clients get half of the file descriptors, so that they cannot starve the log and the peers. */
-    private static int computeMaxClientCount() {
-        return ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? Math.clamp(system.getMaxFileDescriptorCount() / 2, 1, MAX_CLIENT_COUNT)
-                : MAX_CLIENT_COUNT;
-    }
-
     private final class HelloHandler extends FrameHandler {
         private final Future<?> timeout;
 
@@ -110,7 +98,7 @@ public final class Acceptor implements AutoCloseable {
             timeout = channel.eventLoop().schedule(() -> channel.close(), HELLO_TIMEOUT_SECONDS, TimeUnit.SECONDS);
             // Silent connections must neither use up the log's file descriptors nor keep a new peer out.
             handshakingChannels.add(channel);
-            if (handshakingChannels.size() > maxHandshakeCount) {
+            if (handshakingChannels.size() > descriptors.handshakeCount()) {
                 handshakingChannels.removeFirst().close();
             }
         }
@@ -155,9 +143,10 @@ public final class Acceptor implements AutoCloseable {
         }
 
         private void admitClient() {
-            if (clientCount.get() >= maxClientCount) {
+            if (clientCount.get() >= descriptors.clientCount()) {
                 throw new VelocityException(
-                        ErrorCode.OVERLOADED, "the node has its limit of %d clients".formatted(maxClientCount));
+                        ErrorCode.OVERLOADED,
+                        "the node has its limit of %d clients".formatted(descriptors.clientCount()));
             }
             clientCount.incrementAndGet();
             channel.closeFuture().addListener(closed -> clientCount.decrementAndGet());

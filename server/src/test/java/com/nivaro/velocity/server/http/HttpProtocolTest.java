@@ -13,6 +13,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -23,6 +25,7 @@ import tools.jackson.databind.JsonNode;
 class HttpProtocolTest {
     private static final String EVENTS = "/v1/streams/s/events";
     private static final long BUDGET_BYTES = 100_000;
+    private static final int MAX_CONNECTION_COUNT = 16;
 
     private ServerSocket silentNode;
     private NodeSecurity security;
@@ -41,7 +44,7 @@ class HttpProtocolTest {
                 security,
                 new MetricsRegistry(),
                 () -> true,
-                new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60)));
+                new HttpGateway.Limits(new BufferBudget(BUDGET_BYTES, Duration.ofSeconds(60)), MAX_CONNECTION_COUNT));
         http = new RawHttpConnection(gateway.getAddress().getPort());
     }
 
@@ -51,6 +54,50 @@ class HttpProtocolTest {
         gateway.close();
         silentNode.close();
         security.close();
+    }
+
+    @Test
+    void answersProbesThatUseOptions() throws IOException {
+        http.send(RawHttpConnection.formatRequest("OPTIONS", "/healthz", ""));
+        http.readResponse().requireOk();
+        for (String path : List.of("/readyz", "/")) {
+            http.send(RawHttpConnection.formatRequest("OPTIONS", path, ""));
+            http.readResponse().requireProblem(503, "no_quorum", "/v1/status");
+        }
+    }
+
+    @Test
+    void closesTheLongestIdleConnectionsForNewOnesButNoneThatExecutes() throws IOException {
+        http.send(RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=3000", "{'id':'a','fields':{}}"));
+        List<RawHttpConnection> connections = new ArrayList<>();
+        try {
+            for (int index = 0; index < 3 * MAX_CONNECTION_COUNT; index++) {
+                connections.add(new RawHttpConnection(gateway.getAddress().getPort()));
+                connections.getLast().get("/healthz").requireOk();
+            }
+            assertThat(connections.getFirst().isClosedByServer()).isTrue();
+            connections.get(connections.size() - 2).get("/healthz").requireOk();
+            assertThat(http.readResponse().status()).isEqualTo(503);
+        } finally {
+            for (RawHttpConnection connection : connections) {
+                connection.close();
+            }
+        }
+    }
+
+    @Test
+    void answersAcceptedRequestsBeforeItStops() throws IOException {
+        try (var idle = new RawHttpConnection(gateway.getAddress().getPort())) {
+            idle.get("/healthz").requireOk();
+            http.get("/healthz").requireOk();
+            http.send(RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=800", "{'id':'a','fields':{}}"));
+            gateway.drainRequests(Duration.ZERO);
+            gateway.close();
+            RawHttpConnection.Response response = http.readResponse();
+            assertThat(response.body()).contains("no_quorum").doesNotContain("closed");
+            assertThat(response.headers()).containsEntry("connection", "close");
+            assertThat(idle.isClosedByServer()).isTrue();
+        }
     }
 
     @Test
@@ -158,7 +205,7 @@ class HttpProtocolTest {
                         security,
                         new MetricsRegistry(),
                         () -> true,
-                        budget);
+                        new HttpGateway.Limits(budget, MAX_CONNECTION_COUNT));
                 RawHttpConnection slow =
                         new RawHttpConnection(strictGateway.getAddress().getPort())) {
             slow.send("POST " + EVENTS + " HTTP/1.1\r\nContent-Length: 90000\r\n\r\n" + " ".repeat(17_000));
