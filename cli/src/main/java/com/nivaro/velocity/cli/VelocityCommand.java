@@ -8,6 +8,7 @@ import com.nivaro.velocity.cli.admin.RebalanceCommand;
 import com.nivaro.velocity.cli.admin.RestoreCommand;
 import com.nivaro.velocity.cli.admin.SchemaCommand;
 import com.nivaro.velocity.cli.admin.StatusCommand;
+import com.nivaro.velocity.cli.common.StandardOutput;
 import com.nivaro.velocity.cli.data.AppendCommand;
 import com.nivaro.velocity.cli.data.ConnectCommand;
 import com.nivaro.velocity.cli.data.DecideCommand;
@@ -76,8 +77,19 @@ public final class VelocityCommand {
         return new CommandLine(new VelocityCommand())
                 .registerConverter(Duration.class, new DurationConverter())
                 .setExpandAtFiles(false)
+                .setExecutionStrategy(VelocityCommand::executeCommand)
                 .setParameterExceptionHandler((exception, _) -> reportUsageError(exception))
                 .setExecutionExceptionHandler(VelocityCommand::reportFailure);
+    }
+
+    private static int executeCommand(ParseResult parseResult) {
+        int exitCode = new CommandLine.RunLast().execute(parseResult);
+        try {
+            StandardOutput.requireWritten("the command has run, but its output is lost");
+            return exitCode;
+        } catch (IllegalStateException failure) {
+            return reportFailure(failure, parseResult.commandSpec().commandLine(), parseResult);
+        }
     }
 
     private static int reportUsageError(ParameterException exception) {

@@ -7,6 +7,10 @@ import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.os.Polling;
 import java.io.IOException;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -31,13 +35,42 @@ final class CredentialCommandTest {
         assertThat(runCommand("credential create web *=read", "--file", file).getError())
                 .contains("exists already");
         assertThat(runCommand("credential create other *=write", "--file", file).getError())
-                .contains("append, read, decide or admin");
+                .contains("append, read, decide, admin or hash_key");
 
         runCommand("credential revoke web", "--file", file).getOutput();
         assertThat(runCommand("credential revoke web", "--file", file).getError())
                 .contains("no credential");
         assertThat(runCommand("credential list", "--file", file).getOutput()).isEqualTo("operator *=admin\n");
         assertThat(file).content().startsWith("# reviewed\n");
+    }
+
+    @Test
+    void failsAndCreatesNothingWhenOutputIsLost() throws IOException {
+        Path file = directory.resolve("credentials");
+        runCommand("credential create operator *=admin", "--file", file).getOutput();
+
+        assertThat(runWithFullOutput("credential", "create", "web", "*=read", "--file", file.toString()))
+                .contains("no credential has been created");
+        assertThat(runCommand("credential list", "--file", file).getOutput()).isEqualTo("operator *=admin\n");
+        assertThat(runWithFullOutput("credential", "list", "--file", file.toString()))
+                .contains("cannot write to standard output");
+        assertThat(runWithFullOutput("--version")).contains("cannot write to standard output");
+    }
+
+    /** Returns the error output of a command that must fail. */
+    private static String runWithFullOutput(String... arguments) throws IOException {
+        PrintStream originalOutput = System.out;
+        StringWriter errorOutput = new StringWriter();
+        try (PrintStream fullDevice = new PrintStream("/dev/full", StandardCharsets.UTF_8)) {
+            System.setOut(fullDevice);
+            assertThat(VelocityCommand.createCommandLine()
+                            .setErr(new PrintWriter(errorOutput, true))
+                            .execute(arguments))
+                    .isOne();
+        } finally {
+            System.setOut(originalOutput);
+        }
+        return errorOutput.toString();
     }
 
     @Test

@@ -39,6 +39,7 @@ public final class VelocityClient implements AutoCloseable {
 
     private final Submitter submitter;
     private final long defaultTimeoutNanos;
+    private volatile boolean hasChangedMetadata;
 
     VelocityClient(ClientOptions options) {
         defaultTimeoutNanos = toTimeoutNanos(options.timeout());
@@ -231,7 +232,19 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Returns the metadata after {@code command}, once that is committed; a dry run changes nothing. */
     public CompletableFuture<MetadataState> submitMetadataCommandAsync(MetadataCommand command, boolean isDryRun) {
-        return startCall(null, call -> MetadataCalls.submitCommand(call, command, isDryRun));
+        return startCall(
+                null,
+                call -> MetadataCalls.submitCommand(call, command, isDryRun).thenApply(state -> {
+                    if (!isDryRun) {
+                        hasChangedMetadata = true;
+                    }
+                    return state;
+                }));
+    }
+
+    /** Returns whether a metadata command of this client has been committed. */
+    public boolean hasChangedMetadata() {
+        return hasChangedMetadata;
     }
 
     public MetadataState submitMetadataCommand(MetadataCommand command, boolean isDryRun) {
@@ -283,6 +296,10 @@ public final class VelocityClient implements AutoCloseable {
                     "timeout_ms=%d is outside 1 to %d".formatted(timeoutMillis, Limits.MAX_TIMEOUT_MILLIS));
         }
         return timeout.toNanos();
+    }
+
+    Submitter getSubmitter() {
+        return submitter;
     }
 
     ClusterMetadata waitForCluster(@Nullable Duration timeout) {

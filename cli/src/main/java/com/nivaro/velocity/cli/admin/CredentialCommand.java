@@ -1,5 +1,6 @@
 package com.nivaro.velocity.cli.admin;
 
+import com.nivaro.velocity.cli.common.StandardOutput;
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.server.config.ChecksummedFile;
 import com.nivaro.velocity.server.security.CredentialEntry;
@@ -53,19 +54,24 @@ public final class CredentialCommand {
                             index = "1..*",
                             arity = "1..*",
                             paramLabel = "STREAM=ROLE,...",
-                            description = "Roles are append, read, decide and admin. The stream * means all.")
+                            description = "Roles are append, read, decide, admin and hash_key. The stream * means all.")
                     List<String> grants,
             @Mixin FileOptions options)
             throws IOException {
         Credential credential = Credential.generate();
         CredentialEntry entry = new CredentialEntry(name, Credential.computeHash(credential.getSecret()), grants);
-        editFile(options.getFile(), lines -> {
-            if (lines.stream().anyMatch(line -> CredentialEntry.declaresName(line, name))) {
-                throw new IllegalArgumentException("credential '%s' exists already".formatted(name));
-            }
-            lines.add(entry.formatLine());
-        });
-        System.out.println(credential.getSecret());
+        editFile(
+                options.getFile(),
+                lines -> {
+                    if (lines.stream().anyMatch(line -> CredentialEntry.declaresName(line, name))) {
+                        throw new IllegalArgumentException("credential '%s' exists already".formatted(name));
+                    }
+                    lines.add(entry.formatLine());
+                },
+                () -> {
+                    System.out.println(credential.getSecret());
+                    StandardOutput.requireWritten("no credential has been created");
+                });
     }
 
     @Command(name = "list", description = "Print the name and the roles of each credential.")
@@ -77,15 +83,19 @@ public final class CredentialCommand {
 
     @Command(name = "revoke", description = "Remove a credential. Nodes close its connections within a second.")
     void revokeCredential(@Parameters(paramLabel = "NAME") String name, @Mixin FileOptions options) throws IOException {
-        editFile(options.getFile(), lines -> {
-            if (!lines.removeIf(line -> CredentialEntry.declaresName(line, name))) {
-                throw new IllegalArgumentException("there is no credential with that name; see `credential list`");
-            }
-        });
+        editFile(
+                options.getFile(),
+                lines -> {
+                    if (!lines.removeIf(line -> CredentialEntry.declaresName(line, name))) {
+                        throw new IllegalArgumentException(
+                                "there is no credential with that name; see `credential list`");
+                    }
+                },
+                () -> {});
     }
 
     /** Keeps comments and the file's permissions. The lock keeps a concurrent edit from undoing a revocation. */
-    private static void editFile(Path file, Consumer<List<String>> edit) throws IOException {
+    private static void editFile(Path file, Consumer<List<String>> edit, Runnable beforeCommit) throws IOException {
         boolean exists = Files.exists(file);
         Path target = exists ? file.toRealPath() : file;
         try (FileChannel lockChannel =
@@ -99,7 +109,13 @@ public final class CredentialCommand {
                 Files.copy(
                         target, temporaryFile, StandardCopyOption.COPY_ATTRIBUTES, StandardCopyOption.REPLACE_EXISTING);
             }
-            ChecksummedFile.moveDurably(Files.write(temporaryFile, lines), target);
+            try {
+                Files.write(temporaryFile, lines);
+                beforeCommit.run();
+                ChecksummedFile.moveDurably(temporaryFile, target);
+            } finally {
+                Files.deleteIfExists(temporaryFile);
+            }
         }
     }
 }

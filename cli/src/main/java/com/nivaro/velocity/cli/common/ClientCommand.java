@@ -1,6 +1,8 @@
 package com.nivaro.velocity.cli.common;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -46,9 +48,23 @@ public abstract class ClientCommand implements Callable<Integer> {
     @Override
     public final Integer call() {
         try (VelocityClient client = cluster.connectClient(timeout)) {
-            Output output = sendRequests(client);
+            Output output = sendAllRequests(client);
             output.printResult(cluster.isJson());
             return output.exitCode();
+        }
+    }
+
+    /** The error of a later request promises "no effect" only for that request, and not for the command. */
+    private Output sendAllRequests(VelocityClient client) {
+        try {
+            return sendRequests(client);
+        } catch (VelocityException failure) {
+            throw client.hasChangedMetadata() && !failure.isOutcomeUnknown()
+                    ? new VelocityException(
+                            ErrorCode.OUTCOME_UNKNOWN,
+                            "the cluster has recorded a change, but the command could not finish; repeat it: "
+                                    + failure.getMessage())
+                    : failure;
         }
     }
 
