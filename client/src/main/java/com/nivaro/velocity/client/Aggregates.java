@@ -26,7 +26,7 @@ public final class Aggregates {
     }
 
     /** {@code namesById} may be of a later version of the schema than the answer. */
-    static Aggregates read(ByteReader reader, List<String> namesById) {
+    static Aggregates read(ByteReader reader, List<String> namesById, ValueHasher hasher, int keyIndex) {
         int count = reader.readCount();
         if (count > namesById.size()) {
             throw new MalformedDataException(
@@ -35,7 +35,14 @@ public final class Aggregates {
         @Nullable Object[] values = new Object[count];
         boolean hasMarkedValue = false;
         for (int index = 0; index < count; index++) {
-            values[index] = AggregateValues.read(reader);
+            Object value = AggregateValues.read(reader);
+            if (value instanceof String text) {
+                value = hasher.formatAggregate(keyIndex, index, text);
+            } else if (value instanceof AggregateValues.Incomplete incomplete
+                    && incomplete.value() instanceof String text) {
+                value = new AggregateValues.Incomplete(hasher.formatAggregate(keyIndex, index, text));
+            }
+            values[index] = value;
             hasMarkedValue |= values[index] instanceof Record;
         }
         return hasMarkedValue || count < namesById.size()

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,9 +25,11 @@ public final class Credential {
     private static final Pattern FORMAT = Pattern.compile(PREFIX + "[0-9a-f]{64}");
 
     private final String secret;
+    private final boolean allowsPlaintext;
 
-    private Credential(String secret) {
+    private Credential(String secret, boolean allowsPlaintext) {
         this.secret = secret;
+        this.allowsPlaintext = allowsPlaintext;
     }
 
     /** Parses the output of {@code velocity credential create}. Surrounding white space is ignored. */
@@ -66,6 +69,22 @@ public final class Credential {
         return "sha256:" + HexFormat.of().formatHex(digest);
     }
 
+    /** Returns a copy that a client without TLS also sends to other hosts, where anyone on the path can read it. */
+    public Credential allowPlaintext() {
+        return new Credential(secret, true);
+    }
+
+    /** Throws {@link ErrorCode#UNAUTHENTICATED} unless this may be sent to {@code receiver} without TLS. */
+    public void requirePlaintextAllowed(InetAddress receiver) {
+        if (!allowsPlaintext && !receiver.isLoopbackAddress()) {
+            throw new VelocityException(
+                    ErrorCode.UNAUTHENTICATED,
+                    ("the credential was not sent to %s, because the connection has no TLS; set tls (--ca-file), or"
+                                    + " use Credential.allowPlaintext() (--allow-plaintext)")
+                            .formatted(receiver.getHostAddress()));
+        }
+    }
+
     /** Returns the text to send, such as after {@code Authorization: Bearer}. */
     public String getSecret() {
         return secret;
@@ -83,6 +102,6 @@ public final class Credential {
                     ErrorCode.INVALID_INPUT,
                     "%s must be '%s' and 64 lowercase hexadecimal digits".formatted(description, PREFIX));
         }
-        return new Credential(secret);
+        return new Credential(secret, false);
     }
 }

@@ -61,7 +61,7 @@ final class EventCalls {
                     Position position = Position.read(answer, partition);
                     long asOf = answer.readVarLong();
                     Position originalPosition = answer.readBoolean() ? Position.read(answer, partition) : null;
-                    Aggregates aggregates = Aggregates.read(answer, stream.getAggregateNames(0));
+                    Aggregates aggregates = stream.readAggregates(answer, 0);
                     cluster.recordWrite(position);
                     return new AppendResult(
                             aggregates,
@@ -93,7 +93,7 @@ final class EventCalls {
         return call.submitRead(
                 FrameType.READ_AGGREGATES, keyPartition, keyIndex > 0, query, options, (answer, partition, nodeId) -> {
                     ReadHeader header = ReadHeader.read(answer, partition);
-                    Aggregates aggregates = Aggregates.read(answer, stream.getAggregateNames(keyIndex));
+                    Aggregates aggregates = stream.readAggregates(answer, keyIndex);
                     return new ReadResult(
                             aggregates,
                             readSources(answer),

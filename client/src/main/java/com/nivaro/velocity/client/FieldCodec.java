@@ -68,12 +68,12 @@ final class FieldCodec {
 
     /** Returns the text that nodes know for a caller's {@code value} of a string field. */
     String hashIfSensitive(int id, String value) {
-        return fields[id].sensitive() ? hasher.computeHash(labels[id], value) : value;
+        return fields[id].sensitive() ? hasher.encodeValue(labels[id], value) : value;
     }
 
     /** Returns what callers see for the {@code text} that nodes know. */
     String formatText(int id, String text) {
-        return fields[id].sensitive() ? ValueHasher.formatHash(text) : text;
+        return fields[id].sensitive() ? hasher.formatHash(text) : text;
     }
 
     /** Checks the names, types and presence of {@code values}, and returns them by field id, hashed if sensitive. */

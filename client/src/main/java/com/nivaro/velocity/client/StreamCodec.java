@@ -67,8 +67,8 @@ final class StreamCodec {
         return getIndex(current.keyNames, keyName, ErrorCode.UNKNOWN_KEY_NAME, "key name");
     }
 
-    List<String> getAggregateNames(int keyIndex) {
-        return current.descriptor.keys().get(keyIndex).aggregateNames();
+    Aggregates readAggregates(ByteReader answer, int keyIndex) {
+        return Aggregates.read(answer, current.descriptor.keys().get(keyIndex).aggregateNames(), hasher, keyIndex);
     }
 
     String getKeyFieldName(int keyIndex) {

@@ -40,7 +40,7 @@ final class ValueHasher {
 
     private volatile List<List<Integer>> hashAggregateIds = List.of();
 
-    /** {@code clearValueListener} runs before {@link #computeHash} returns a value that a node must hash. */
+    /** {@code clearValueListener} runs before {@link #encodeValue} returns a value that a node must hash. */
     ValueHasher(String streamName, Runnable clearValueListener) {
         this.streamName = streamName;
         this.clearValueListener = clearValueListener;
@@ -60,12 +60,8 @@ final class ValueHasher {
         }
     }
 
-    static String formatHash(String hash) {
-        return PREFIX + hash;
-    }
-
     /** Returns the form of a hash from the wire that callers see. */
-    String printHash(String hash) {
+    String formatHash(String hash) {
         String prefix = printedPrefix;
         return (prefix == null ? PREFIX : prefix) + hash;
     }
@@ -74,11 +70,11 @@ final class ValueHasher {
     String formatAggregate(int keyIndex, int aggregateId, String text) {
         List<List<Integer>> idsByKey = hashAggregateIds;
         boolean isHash = keyIndex < idsByKey.size() && idsByKey.get(keyIndex).contains(aggregateId);
-        return isHash ? printHash(text) : text;
+        return isHash ? formatHash(text) : text;
     }
 
     /** Returns the text to send for a caller's {@code value}, which has the limits of a key. {@code label} names it. */
-    String computeHash(String label, String value) {
+    String encodeValue(String label, String value) {
         if (value.startsWith(PREFIX)) {
             return parseHash(label, value);
         }
@@ -96,13 +92,13 @@ final class ValueHasher {
         return WIRE_HASH.matcher(value).matches() ? CLEAR_UUID_PREFIX + value : value;
     }
 
-    /** Returns the hash of what {@link #computeHash} has returned in a client that lacks the key. */
+    /** Returns the hash of what {@link #encodeValue} has returned in a client that lacks the key. */
     String hashClearValue(String text) {
         if (hashFunction == null) {
             throw new VelocityException(
                     ErrorCode.NO_QUORUM, "the node lacks the hash key of stream '%s'".formatted(streamName));
         }
-        return computeHash(
+        return encodeValue(
                 "a sensitive value",
                 text.startsWith(CLEAR_UUID_PREFIX) ? text.substring(CLEAR_UUID_PREFIX.length()) : text);
     }
@@ -114,11 +110,11 @@ final class ValueHasher {
                     ErrorCode.INVALID_INPUT,
                     "%s starts with '%s', but is not a hash from an answer".formatted(label, PREFIX));
         }
-        if (!matcher.group(1).equals(printHash(""))) {
+        if (!matcher.group(1).equals(formatHash(""))) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
                     "%s is a hash of another stream or cluster; those of stream '%s' have the form %s"
-                            .formatted(label, streamName, printHash("UUID")));
+                            .formatted(label, streamName, formatHash("UUID")));
         }
         return matcher.group(2);
     }

@@ -59,15 +59,15 @@ class ValueHasherTest {
     })
     void hashesTheTextEncodingAndAcceptsPrintedHashes(HashAlgorithm algorithm, String expectedHash) {
         ValueHasher hasher = new ValueHasher("s", () -> {});
-        assertThatThrownBy(() -> hasher.computeHash("card", "1")).hasMessageContaining("no role on stream 's'");
+        assertThatThrownBy(() -> hasher.encodeValue("card", "1")).hasMessageContaining("no role on stream 's'");
         hasher.updateHashing(new StreamHashing("s", algorithm, 42, KEY, List.of()), true);
-        String hash = hasher.computeHash("card", "4111111111111111");
-        assertThat(hasher.printHash(hash)).isEqualTo(expectedHash);
-        assertThat(hasher.computeHash("card", expectedHash)).isEqualTo(hash);
-        assertThat(hasher.computeHash("card", hash)).isNotEqualTo(hash);
-        assertThatThrownBy(() -> hasher.computeHash("card", "hash:0000002b:" + hash))
+        String hash = hasher.encodeValue("card", "4111111111111111");
+        assertThat(hasher.formatHash(hash)).isEqualTo(expectedHash);
+        assertThat(hasher.encodeValue("card", expectedHash)).isEqualTo(hash);
+        assertThat(hasher.encodeValue("card", hash)).isNotEqualTo(hash);
+        assertThatThrownBy(() -> hasher.encodeValue("card", "hash:0000002b:" + hash))
                 .hasMessageContaining("another stream or cluster");
-        assertThatThrownBy(() -> hasher.computeHash("card", "hash:4111")).hasMessageNotContaining("4111");
-        assertThatThrownBy(() -> hasher.computeHash("card", "4".repeat(257))).hasMessageContaining("1 to 256");
+        assertThatThrownBy(() -> hasher.encodeValue("card", "hash:4111")).hasMessageNotContaining("4111");
+        assertThatThrownBy(() -> hasher.encodeValue("card", "4".repeat(257))).hasMessageContaining("1 to 256");
     }
 }

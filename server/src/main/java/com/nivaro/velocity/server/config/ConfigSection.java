@@ -67,6 +67,13 @@ final class ConfigSection {
         return value.toString();
     }
 
+    List<String> getStrings(String key) {
+        if (getValue(key) instanceof List<?> elements && elements.stream().allMatch(String.class::isInstance)) {
+            return elements.stream().map(String::valueOf).toList();
+        }
+        throw createValueError(key, "a list of strings");
+    }
+
     int getInt(String key, int minimum, int maximum) {
         if (getValue(key) instanceof Integer value && value >= minimum && value <= maximum) {
             return value;

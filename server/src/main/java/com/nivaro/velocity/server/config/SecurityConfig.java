@@ -5,6 +5,11 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param credentialsFile null if callers are not authenticated
  * @param secret present if {@code credentialsFile} is
  * @param auditFile null if nothing is audited
+ * @param httpHosts the lowercase host names to which the HTTP API answers if callers are not authenticated
  */
 public record SecurityConfig(
         @Nullable Path credentialsFile,
         @Nullable ClusterSecret secret,
-        @Nullable Path auditFile) {
-    public static final SecurityConfig DISABLED = new SecurityConfig(null, null, null);
+        @Nullable Path auditFile,
+        Set<String> httpHosts) {
+    public static final SecurityConfig DISABLED = new SecurityConfig(null, null, null, Set.of());
 
     static SecurityConfig parseSettings(ConfigSection root, Path configFile, SchemaDescriptor schema) {
         Path dataDirectory = resolvePath(root, "data_directory", configFile);
@@ -31,7 +38,7 @@ public record SecurityConfig(
         }
         Path auditFile = root.hasKey("audit_log") ? resolvePath(root, "audit_log", configFile) : null;
         if (!root.hasKey("credentials_file")) {
-            return new SecurityConfig(null, secret, auditFile);
+            return new SecurityConfig(null, secret, auditFile, listHostNames(root));
         }
         if (secret == null) {
             throw root.createError("credentials_file needs secret_file, with which the nodes' HTTP APIs authenticate");
@@ -43,7 +50,8 @@ public record SecurityConfig(
         return new SecurityConfig(
                 resolvePath(root, "credentials_file", configFile),
                 secret,
-                auditFile == null ? dataDirectory.resolve("audit.jsonl") : auditFile);
+                auditFile == null ? dataDirectory.resolve("audit.jsonl") : auditFile,
+                Set.of());
     }
 
     /** Throws unless {@code address} is loopback, or is protected by TLS and credentials, or that is waived. */
@@ -53,11 +61,10 @@ public record SecurityConfig(
         }
         String problem =
                 "%s=%s:%d is not a loopback address".formatted(key, address.getHostString(), address.getPort());
-        if (!root.hasKey("tls")) {
-            if (!isEnabled(root, "allow_plaintext")) {
-                throw root.createError(problem + "; add a tls section, or set allow_plaintext: true");
-            }
-        } else if (!root.hasKey("credentials_file") && !isEnabled(root, "allow_unauthenticated")) {
+        if (!root.hasKey("tls") && !isEnabled(root, "allow_plaintext")) {
+            throw root.createError(problem + "; add a tls section, or set allow_plaintext: true");
+        }
+        if (!root.hasKey("credentials_file") && !isEnabled(root, "allow_unauthenticated")) {
             throw root.createError(problem + "; add credentials_file, or set allow_unauthenticated: true");
         }
     }
@@ -65,6 +72,16 @@ public record SecurityConfig(
     /** Returns 0 if there is no secret. */
     public long getSecretFingerprint() {
         return secret == null ? 0 : secret.deriveFingerprint();
+    }
+
+    private static Set<String> listHostNames(ConfigSection root) {
+        List<String> names = new ArrayList<>(root.hasKey("http_hosts") ? root.getStrings("http_hosts") : List.of());
+        root.getSections("nodes", List.of("id", "zone", "address"))
+                .forEach(node -> names.add(node.getAddress("address").getHostString()));
+        if (root.hasKey("http_address")) {
+            names.add(root.getAddress("http_address").getHostString());
+        }
+        return names.stream().map(name -> name.toLowerCase(Locale.ROOT)).collect(Collectors.toUnmodifiableSet());
     }
 
     private static boolean isEnabled(ConfigSection root, String key) {

@@ -42,6 +42,8 @@ final class RouteAccess {
 
     /** Throws {@code UNAUTHENTICATED} unless {@code request} has a valid credential or the node needs none. */
     Caller authenticateCaller(HttpRequest request, @Nullable SocketAddress address, @Nullable Route route) {
+        security.requireOwnOrigin(
+                request.headers().get(HttpHeaderNames.HOST), request.headers().get(HttpHeaderNames.ORIGIN), address);
         String header = request.headers().get(HttpHeaderNames.AUTHORIZATION);
         boolean isBearer = header != null && header.regionMatches(true, 0, BEARER_PREFIX, 0, BEARER_PREFIX.length());
         return security.authenticateCaller(

@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.UnroutedRequest;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
 import io.netty.channel.Channel;
@@ -83,7 +84,12 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     @Override
     void receiveFrame(ByteReader frame) {
-        if (authorizer.authorizeRequest(frame, responseBufferSupplier)) {
+        if (!authorizer.authorizeRequest(frame, responseBufferSupplier)) {
+            return;
+        }
+        if (UnroutedRequest.isUnrouted(frame)) {
+            clients.getUnroutedRequests().receiveRequest(this, frame);
+        } else {
             shard.receiveRequest(this, frame);
         }
     }

@@ -35,6 +35,7 @@ final class ClientConnections {
     private final Set<ClientConnection> connections = new HashSet<>();
     private final List<ClientConnection> dirtyConnections = new ArrayList<>();
 
+    private final UnroutedRequests unroutedRequests;
     private ClusterLayout layout;
     private Schema schema;
     private long bufferBytes;
@@ -43,6 +44,7 @@ final class ClientConnections {
         this.context = context;
         layout = context.getLayout();
         schema = context.view().getSchema();
+        unroutedRequests = new UnroutedRequests(context, () -> schema.getVersion());
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
@@ -67,6 +69,10 @@ final class ClientConnections {
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
         return connection;
+    }
+
+    UnroutedRequests getUnroutedRequests() {
+        return unroutedRequests;
     }
 
     int getConnectionCount() {

@@ -1,9 +1,11 @@
 package com.nivaro.velocity.server.network;
 
+import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.tls.NodeTls;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What all connections of a node share. {@code tls} is null if the node uses plaintext. */
@@ -14,7 +16,21 @@ public record NetworkContext(
         PeerAddresses addresses,
         NodeSecurity security,
         PeerMonitor peerMonitor,
-        @Nullable NodeTls tls) {
+        @Nullable NodeTls tls,
+        CompletableFuture<RequestRouter> router) {
+
+    /** The node completes {@code router} once it listens. */
+    public NetworkContext(
+            NodeConfig config,
+            ClusterView view,
+            NodeHello hello,
+            PeerAddresses addresses,
+            NodeSecurity security,
+            PeerMonitor peerMonitor,
+            @Nullable NodeTls tls) {
+        this(config, view, hello, addresses, security, peerMonitor, tls, new CompletableFuture<>());
+    }
+
     /** Returns the cluster map that is in effect. */
     public ClusterLayout getLayout() {
         return view.getLayout();

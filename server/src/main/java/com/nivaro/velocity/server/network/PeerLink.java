@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.client.NettyTransport;
+import com.nivaro.velocity.client.SecurityProblems;
 import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
@@ -166,10 +167,15 @@ final class PeerLink {
     private void abandonHandshake(Throwable cause) {
         String rejection = TlsHandlers.describeTlsFailure(cause);
         if (rejection != null) {
-            logRejection(rejection);
+            reportTlsFailure(rejection);
         }
         channel = null;
         deadlineNanos = System.nanoTime() + (rejection == null ? RETRY_DELAY_NANOS : REJECTION_DELAY_NANOS);
+    }
+
+    private void reportTlsFailure(String description) {
+        context.peerMonitor().getRefusals().recordRefusal(SecurityProblems.UNTRUSTED_NODE_ID, nodeId);
+        logRejection(description);
     }
 
     private void logRejection(String rejection) {
@@ -215,7 +221,7 @@ final class PeerLink {
         @Override
         void onTlsFailure(String description) {
             if (!accepted) {
-                logRejection(description);
+                reportTlsFailure(description);
                 retryDelayNanos = REJECTION_DELAY_NANOS;
             }
         }

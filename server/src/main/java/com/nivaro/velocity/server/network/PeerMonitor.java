@@ -21,6 +21,8 @@ public final class PeerMonitor {
     private static final long MAX_STEP_NANOS = 2 * CHECK_INTERVAL.toNanos();
 
     private final Map<Integer, SilenceDetector> detectorsByNodeId = new ConcurrentHashMap<>();
+    private final PeerProcesses processes = new PeerProcesses(this::isReachable);
+    private final PeerRefusals refusals = new PeerRefusals();
     private long lastCheckNanos = System.nanoTime();
 
     /** Passes each newly suspected node to {@code suspicionListener}. Called every {@link #CHECK_INTERVAL}. */
@@ -37,6 +39,19 @@ public final class PeerMonitor {
                         TimeUnit.NANOSECONDS.toMillis(detector.getSilenceNanos()));
             }
         });
+    }
+
+    /** Adds the counters of {@code SecurityProblems} about refused peers. Thread-safe. */
+    public void addCounters(Map<String, Long> counters) {
+        refusals.addCounters(counters);
+    }
+
+    PeerProcesses getProcesses() {
+        return processes;
+    }
+
+    PeerRefusals getRefusals() {
+        return refusals;
     }
 
     /** Thread-safe. */

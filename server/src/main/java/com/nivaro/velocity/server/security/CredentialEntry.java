@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 public record CredentialEntry(String name, String hash, List<String> grants) {
     private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,63}");
     private static final Pattern HASH = Pattern.compile("sha256:[0-9a-f]{64}");
-    private static final Pattern GRANT = Pattern.compile("(\\*|[^\\s=*#]+)=[a-z]+(,[a-z]+)*");
+    private static final Pattern GRANT = Pattern.compile("(\\*|[^\\s=*#]+)=[a-z_]+(,[a-z_]+)*");
 
     /** Throws {@link IllegalArgumentException} if a component is malformed. */
     public CredentialEntry {

@@ -28,19 +28,23 @@ public final class NodeSecurity implements AutoCloseable {
     private final @Nullable CredentialStore credentials;
     private final @Nullable Credential nodeCredential;
     private final @Nullable String nodeCredentialHash;
+    private final BrowserGuard browserGuard;
     private final ScheduledExecutorService scheduler;
 
     /** Throws {@link IOException} if the audit log is unwritable, and {@code ConfigException} for invalid credentials. */
     public NodeSecurity(SecurityConfig config, int nodeId) throws IOException {
         audit = new AuditLog(config.auditFile(), nodeId, AuditLog.DEFAULT_MAX_FILE_BYTES);
         clusterSecret = config.secret();
+        browserGuard = new BrowserGuard(config.httpHosts());
         if (config.credentialsFile() == null) {
             credentials = null;
             nodeCredential = null;
             nodeCredentialHash = null;
         } else {
             credentials = new CredentialStore(config.credentialsFile(), audit);
-            nodeCredential = Objects.requireNonNull(clusterSecret).deriveNodeCredential();
+            // A node that has credentials but no TLS is configured with allow_plaintext.
+            nodeCredential =
+                    Objects.requireNonNull(clusterSecret).deriveNodeCredential().allowPlaintext();
             nodeCredentialHash = Credential.computeHash(nodeCredential.getSecret());
         }
         // Two threads, so that a stalled audit disk does not delay a revocation.
@@ -73,6 +77,16 @@ public final class NodeSecurity implements AutoCloseable {
             throw new VelocityException(ErrorCode.UNAUTHENTICATED, message);
         }
         return new Caller(principal, hash, address);
+    }
+
+    /** Throws {@link ErrorCode#FORBIDDEN} if an HTTP request needs no credential, and may come from a foreign web page. */
+    public void requireOwnOrigin(
+            @Nullable String hostHeader, @Nullable String originHeader, @Nullable SocketAddress address) {
+        String problem = credentials == null ? browserGuard.findProblem(hostHeader, originHeader) : null;
+        if (problem != null) {
+            audit.recordRefusal(new AuditRecord(Instant.now(), "forbidden", null, address, "http", problem));
+            throw new VelocityException(ErrorCode.FORBIDDEN, problem);
+        }
     }
 
     /** Describes the hashes of each stream, with its key only if {@code caller} has the grant {@code hash_key}. */

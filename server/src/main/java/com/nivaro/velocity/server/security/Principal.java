@@ -11,7 +11,8 @@ public record Principal(String name, Map<String, Integer> roleMasksByStream) {
     public static final String ALL_STREAMS = "*";
 
     /** Every caller of a node that has no {@code credentials_file}. Credential names cannot have parentheses. */
-    static final Principal ANONYMOUS = new Principal("(anonymous)", Map.of(ALL_STREAMS, Role.ADMIN.getBit()));
+    static final Principal ANONYMOUS =
+            new Principal("(anonymous)", Map.of(ALL_STREAMS, Role.ADMIN.getBit() | Role.HASH_KEY.getBit()));
 
     /** A client inside a node, such as that of the HTTP API. */
     static final Principal NODE = new Principal("(node)", ANONYMOUS.roleMasksByStream);
@@ -23,6 +24,10 @@ public record Principal(String name, Map<String, Integer> roleMasksByStream) {
                     case READ_ANY_STREAM, READ_ANY_STREAM_OUTCOME -> getCombinedRoleMask();
                     default -> getRoleMask(access.isPerStream() ? stream : ALL_STREAMS);
                 });
+    }
+
+    boolean mayHoldHashKey(String stream) {
+        return (getRoleMask(stream) & Role.HASH_KEY.getBit()) != 0;
     }
 
     /** Returns the roles that the caller has on at least one stream. */

@@ -3,12 +3,14 @@ package com.nivaro.velocity.server.security;
 import java.util.Arrays;
 import java.util.Locale;
 
-/** What a credential may do with a stream. {@link #ADMIN} includes the other roles. */
+/** What a credential may do with a stream. {@link #ADMIN} includes the others, apart from {@link #HASH_KEY}. */
 public enum Role {
     APPEND(0b0001),
     READ(0b0010),
     DECIDE(0b0100),
-    ADMIN(0b1000);
+    ADMIN(0b1000),
+    /** Allows no request. The holder receives the stream's hash key, with which it can test guesses offline. */
+    HASH_KEY(0b1_0000);
 
     private final int bit;
 
@@ -20,7 +22,8 @@ public enum Role {
         return Arrays.stream(values())
                 .filter(role -> role.getExternalName().equals(name))
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("a role must be append, read, decide or admin"));
+                .orElseThrow(
+                        () -> new IllegalArgumentException("a role must be append, read, decide, admin or hash_key"));
     }
 
     int getBit() {

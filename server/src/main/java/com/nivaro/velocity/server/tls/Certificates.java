@@ -17,14 +17,19 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 import javax.net.ssl.X509TrustManager;
+import javax.security.auth.x500.X500Principal;
 
 /** Parses and checks certificates and keys. */
 final class Certificates {
@@ -78,6 +83,14 @@ final class Certificates {
     /** Throws unless a holder of {@code authorities} accepts {@code chain} now, from both a server and a client. */
     static void verifyChain(X509Certificate[] chain, X509Certificate[] authorities)
             throws GeneralSecurityException, IOException {
+        X509TrustManager trustManager = createTrustManager(authorities);
+        chain[0].checkValidity();
+        trustManager.checkServerTrusted(chain, AUTHENTICATION_TYPE);
+        trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
+    }
+
+    static X509ExtendedTrustManager createTrustManager(X509Certificate[] authorities)
+            throws GeneralSecurityException, IOException {
         KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
         store.load(null, null);
         for (X509Certificate authority : authorities) {
@@ -85,10 +98,31 @@ final class Certificates {
         }
         TrustManagerFactory factory = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
         factory.init(store);
-        X509TrustManager trustManager = (X509TrustManager) factory.getTrustManagers()[0];
-        chain[0].checkValidity();
-        trustManager.checkServerTrusted(chain, AUTHENTICATION_TYPE);
-        trustManager.checkClientTrusted(chain, AUTHENTICATION_TYPE);
+        return (X509ExtendedTrustManager) factory.getTrustManagers()[0];
+    }
+
+    /** Returns when {@code chain} stops being accepted: at its first expiry, or at the last of its issuer's versions. */
+    static Instant findExpiry(X509Certificate[] chain, X509Certificate[] authorities) {
+        X500Principal issuer = chain[chain.length - 1].getIssuerX500Principal();
+        Stream<Instant> issuerExpiry = Arrays.stream(authorities)
+                .filter(authority -> authority.getSubjectX500Principal().equals(issuer))
+                .map(authority -> authority.getNotAfter().toInstant())
+                .max(Comparator.naturalOrder())
+                .stream();
+        return Stream.concat(
+                        Arrays.stream(chain)
+                                .map(certificate -> certificate.getNotAfter().toInstant()),
+                        issuerExpiry)
+                .min(Comparator.naturalOrder())
+                .orElseThrow();
+    }
+
+    static void requireHost(X509Certificate certificate, String host) throws CertificateException {
+        if (!namesHost(certificate, host)) {
+            throw new CertificateException(
+                    "the certificate lacks the subject alternative name %s; a wildcard or a common name does not identify a node"
+                            .formatted(host));
+        }
     }
 
     /** Returns whether {@code host} is a subject alternative name. A wildcard identifies no node, so it never matches. */

@@ -22,6 +22,8 @@ import java.io.IOException;
 import java.net.Socket;
 import java.security.cert.CertificateParsingException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -67,6 +69,11 @@ public final class NodeTls implements ClientTls, AutoCloseable {
             }
             lastReloadFailure = message;
         }
+    }
+
+    /** Returns the time until the certificate in use, or one that it depends on, expires. */
+    public Duration getRemainingValidity() {
+        return Duration.between(Instant.now(), contexts.expiry());
     }
 
     /** Returns the first handler of an accepted channel. The next one must refuse it unless {@link #isEncrypted}. */

@@ -14,9 +14,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
-import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
-import javax.net.ssl.SSLException;
+import java.time.Instant;
 import javax.net.ssl.SSLSocketFactory;
 
 /**
@@ -27,6 +26,7 @@ import javax.net.ssl.SSLSocketFactory;
  */
 record TlsContexts(
         X509Certificate certificate,
+        Instant expiry,
         SslContext binaryServer,
         SslContext httpServer,
         SslContext client,
@@ -61,10 +61,7 @@ record TlsContexts(
         X509Certificate[] chain = runStep("certificate", files.certificateFile(), () -> {
             X509Certificate[] parsed = Certificates.parseCertificates(contents.certificate());
             Certificates.verifyChain(parsed, authorities);
-            if (!Certificates.namesHost(parsed[0], host)) {
-                throw new CertificateException(
-                        "it lacks the subject alternative name %s, this node's host".formatted(host));
-            }
+            Certificates.requireHost(parsed[0], host);
             return parsed;
         });
         return runStep(
@@ -75,14 +72,16 @@ record TlsContexts(
     }
 
     private static TlsContexts buildContexts(PrivateKey key, X509Certificate[] chain, X509Certificate[] authorities)
-            throws SSLException {
+            throws GeneralSecurityException, IOException {
         SslContextBuilder server = SslContextBuilder.forServer(key, chain)
                 .trustManager(authorities)
                 .protocols(TlsHandlers.PROTOCOL);
-        SslContextBuilder client =
-                SslContextBuilder.forClient().keyManager(key, chain).trustManager(authorities);
+        SslContextBuilder client = SslContextBuilder.forClient()
+                .keyManager(key, chain)
+                .trustManager(new PeerTrustManager(Certificates.createTrustManager(authorities)));
         return new TlsContexts(
                 chain[0],
+                Certificates.findExpiry(chain, authorities),
                 server.clientAuth(ClientAuth.OPTIONAL).build(),
                 server.clientAuth(ClientAuth.NONE).build(),
                 client.build(),

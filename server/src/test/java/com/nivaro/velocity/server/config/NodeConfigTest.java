@@ -56,14 +56,18 @@ final class NodeConfigTest {
                 .hasMessageContaining(key + "=0.0.0.0:7500 is not a loopback address");
         assertThatThrownBy(() -> loadConfig(settings + "allow_plaintext: false", SCHEMA))
                 .hasMessageContaining("is not a loopback address");
-        assertThat(loadConfig(settings + "allow_plaintext: true", SCHEMA).tlsFiles())
+        assertThatThrownBy(() -> loadConfig(settings + "allow_plaintext: true", SCHEMA))
+                .hasMessageContaining("add credentials_file, or set allow_unauthenticated: true");
+        assertThat(loadConfig(settings + "allow_plaintext: true\nallow_unauthenticated: true", SCHEMA)
+                        .tlsFiles())
                 .isNull();
         String tls = "tls: {certificate: a, key: b, ca: c}\n";
         assertThatThrownBy(() -> loadConfig(settings + tls, SCHEMA))
                 .hasMessageContaining("add credentials_file, or set allow_unauthenticated: true");
         assertThat(loadConfig(settings + tls + "allow_unauthenticated: true", SCHEMA)
-                        .security())
-                .isEqualTo(SecurityConfig.DISABLED);
+                        .security()
+                        .credentialsFile())
+                .isNull();
         Files.writeString(directory.resolve("secret"), "s".repeat(32));
         assertThat(loadConfig(settings + tls + "credentials_file: d\nsecret_file: secret", SCHEMA)
                         .tlsFiles())

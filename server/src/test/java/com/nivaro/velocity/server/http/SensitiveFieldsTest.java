@@ -125,6 +125,29 @@ class SensitiveFieldsTest {
     }
 
     @Test
+    void refusesRequestsOfForeignWebPages() throws IOException {
+        String ownHost = "localhost:" + cluster.getHttpPort(1);
+        String read = "{'keys':[{'key_name':'card','key_value':'1'}]}";
+        String target = STREAM + "/keys/read" + TIMEOUT;
+        try (RawHttpConnection http = new RawHttpConnection(cluster.getHttpPort(1))) {
+            http.post(target, read, "Host: " + ownHost, "Origin: http://" + ownHost)
+                    .requireOk();
+            http.post(target, read, "Host: [::1]:80").requireOk();
+            for (String origin : List.of("https://shop.example", "http://localhost:1", "null")) {
+                http.post(STREAM + "/events", formatEvent(HOLDER), "Host: " + ownHost, "Origin: " + origin)
+                        .requireProblem(403, "forbidden", "cross-origin");
+            }
+            for (String host :
+                    List.of("rebound.example:80", "127.0.0.1.rebound.example", "localhost.rebound.example")) {
+                http.post(target, read, "Host: " + host, "Origin: http://" + host)
+                        .requireProblem(403, "forbidden", "http_hosts");
+            }
+            http.send(RawHttpConnection.formatRequest("GET", "/healthz", "", "Host: balancer.example"));
+            http.readResponse().requireOk();
+        }
+    }
+
+    @Test
     void refusesClearValueOnTheBinaryProtocol() throws IOException {
         ByteWriter frames = RawConnection.createClientHello();
         int prefixOffset = FrameType.READ_AGGREGATES.beginFrame(frames);
@@ -182,6 +205,9 @@ class SensitiveFieldsTest {
         String cardHash = fields.get("card").asString();
         assertThat(List.of(cardHash, fields.get("holder").asString())).allMatch(hash -> hash.startsWith("hash:"));
         assertThat(readCount(http, "card/" + cardHash)).isEqualTo(1);
+        String emailHash = applied.at("/aggregates/email").asString();
+        assertThat(emailHash).isEqualTo(fields.get("email").asString());
+        assertThat(readCount(http, "email/" + emailHash)).isEqualTo(1);
 
         assertThat(verifyHolder(http, "k1", CARD, HOLDER).get("outcome").asString())
                 .isEqualTo("approved");

@@ -43,7 +43,7 @@ public record LocalSecrets(Path clusterDirectory) {
         if (!Files.exists(getCredentialsFile())) {
             String secret = Credential.generate().getSecret();
             writeLine(getAdminCredentialFile(), secret);
-            writeLine(getCredentialsFile(), "admin %s *=admin".formatted(Credential.computeHash(secret)));
+            writeLine(getCredentialsFile(), "admin %s *=admin,hash_key".formatted(Credential.computeHash(secret)));
         }
     }
 

@@ -1,0 +1,122 @@
+package com.nivaro.velocity.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.TlsHandlers;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.server.config.TlsFiles;
+import com.nivaro.velocity.server.tls.NodeTls;
+import com.nivaro.velocity.testkit.cluster.LocalAuthority;
+import com.nivaro.velocity.testkit.os.Programs;
+import io.netty.channel.embedded.EmbeddedChannel;
+import io.netty.handler.ssl.SslHandler;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLSocket;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a node accepts from the nodes that it connects to. The host name is never resolved. */
+@Tag("extended")
+final class NodeCertificateTest {
+    private static final String PEER_HOST = "node2.velocity.test";
+
+    @TempDir
+    static Path directory;
+
+    private static LocalAuthority authority;
+
+    @BeforeAll
+    static void issueCertificates() {
+        authority = new LocalAuthority(directory.resolve("tls"));
+        authority.issueCertificate("own", "127.0.0.1");
+        generateKeyPair("exact", "-dname", "CN=exact", "-ext", "san=dns:" + PEER_HOST);
+        generateKeyPair("wildcard", "-dname", "CN=wildcard", "-ext", "san=dns:*.velocity.test");
+        generateKeyPair("common-name", "-dname", "CN=" + PEER_HOST);
+        generateKeyPair("short", "-dname", "CN=short", "-ext", "san=ip:127.0.0.1", "-validity", "10");
+        authority.issueCertificate("short", "127.0.0.1");
+    }
+
+    @Test
+    void acceptsCertificateThatNamesTheHost() throws Exception {
+        connectEngine("exact");
+        connectSocket("exact");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"wildcard", "common-name"})
+    void refusesCertificateThatIdentifiesNoNode(String name) {
+        assertThatThrownBy(() -> connectEngine(name)).rootCause().hasMessageContaining("does not identify a node");
+        assertThatThrownBy(() -> connectSocket(name)).rootCause().hasMessageContaining("does not identify a node");
+    }
+
+    @Test
+    void knowsWhenItsCertificateExpires() {
+        try (NodeTls tls = createNodeTls("short")) {
+            assertThat(tls.getRemainingValidity()).isBetween(Duration.ofDays(9), Duration.ofDays(10));
+        }
+    }
+
+    /** As replication and the clients inside a node do. */
+    private static void connectEngine(String peerCertificateName) {
+        SSLEngine serverEngine = authority.createSslContext(peerCertificateName).createSSLEngine();
+        serverEngine.setUseClientMode(false);
+        try (NodeTls tls = createNodeTls("own")) {
+            SslHandler handler = TlsHandlers.createClientHandler(tls, PEER_HOST, 1);
+            EmbeddedChannel client = new EmbeddedChannel(handler);
+            EmbeddedChannel server = new EmbeddedChannel(new SslHandler(serverEngine));
+            while (!client.outboundMessages().isEmpty()
+                    || !server.outboundMessages().isEmpty()) {
+                EmbeddedChannel sender = client.outboundMessages().isEmpty() ? server : client;
+                (sender.equals(client) ? server : client).writeInbound(sender.<Object>readOutbound());
+            }
+            assertThat(handler.handshakeFuture().isSuccess()).isTrue();
+        }
+    }
+
+    /** As checkpoint transfers do. */
+    private static void connectSocket(String peerCertificateName) throws IOException {
+        InetAddress loopback = InetAddress.getLoopbackAddress();
+        try (NodeTls tls = createNodeTls("own");
+                ServerSocket listener = authority
+                        .createSslContext(peerCertificateName)
+                        .getServerSocketFactory()
+                        .createServerSocket(0, 1, loopback);
+                Socket socket = new Socket(loopback, listener.getLocalPort());
+                SSLSocket accepted = (SSLSocket) listener.accept()) {
+            Thread.startVirtualThread(accepted::getSession);
+            tls.secureSocket(socket, new NodeAddress(2, "b", PEER_HOST, listener.getLocalPort()))
+                    .close();
+        }
+    }
+
+    private static NodeTls createNodeTls(String name) {
+        return new NodeTls(
+                new TlsFiles(authority.getCertificateFile(name), authority.getKeyFile(name), authority.getCaFile()),
+                "127.0.0.1");
+    }
+
+    private static void generateKeyPair(String alias, String... options) {
+        List<String> command = new ArrayList<>(List.of(
+                Path.of(System.getProperty("java.home"), "bin", "keytool").toString(),
+                "-keystore",
+                authority.directory().resolve("authority.p12").toString(),
+                "-alias",
+                alias));
+        command.addAll(List.of("-genkeypair -keyalg EC -signer ca -storepass velocity".split(" ")));
+        command.addAll(List.of(options));
+        Programs.runProgram(command.toArray(String[]::new));
+    }
+}

@@ -1,0 +1,72 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.UnroutedRequest;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Hashes and routes {@link UnroutedRequest}s inside a node, through a client that has every hash key. Applications do not
+ * use it. Thread-safe.
+ */
+public final class RequestRouter {
+    private final Submitter submitter;
+
+    /**
+     * The answer to an unrouted request.
+     *
+     * @param body the partition, the id of the node that has answered, and that node's answer
+     * @param schemaVersion the version that the receiver needs to decode {@code body}
+     */
+    public record RoutedAnswer(ByteWriter body, long schemaVersion) {}
+
+    public RequestRouter(VelocityClient client) {
+        submitter = client.getSubmitter();
+    }
+
+    /**
+     * Starts the request in {@code body}, which is not used after this call.
+     *
+     * @param schemaVersion the latest version that the request's sender has been told
+     * @param pinnedNodeId the node that must answer a read, or {@code NodeAddress.NO_NODE}
+     * @throws com.nivaro.velocity.protocol.MalformedDataException if {@code body} is malformed
+     */
+    public CompletableFuture<RoutedAnswer> routeRequest(
+            FrameType type, ByteReader body, long schemaVersion, int pinnedNodeId, long deadlineNanos) {
+        ClusterMetadata cluster = submitter.getMetadata();
+        if (cluster == null || cluster.getSchema().version() < schemaVersion) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM, "the node has not loaded schema version=%s yet".formatted(schemaVersion));
+        }
+        ByteReader bounds = new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
+        UnroutedRequest request = new UnroutedRequest(
+                type,
+                body,
+                cluster.getSchema(),
+                (stream, value) -> cluster.getHasher(stream.name()).hashClearValue(value));
+        Request.Decoder<RoutedAnswer> decoder = (answer, partition, nodeId) -> {
+            ByteWriter routed = new ByteWriter(answer.getRemaining() + 32).writeVarLong(partition);
+            routed.writeVarLong(nodeId).writeBytes(answer.getArray(), answer.getOffset(), answer.getRemaining());
+            if (type == FrameType.READ_EVENT && holdsEvent(answer, partition)) {
+                request.writePrimaryKeyField(routed);
+            }
+            return new RoutedAnswer(routed, cluster.getSchema().version());
+        };
+        Call call = new Call(submitter, cluster, deadlineNanos);
+        int partition = request.findPartition(cluster.getLayout().getPartitionCount());
+        if (type.isForwardable()) {
+            return call.submitWrite(type, partition, request.getBody(), decoder);
+        }
+        int readClass = PartitionRoute.getReadClass(
+                bounds.readVarLong() > 0, bounds.readCount() > 0, request.readsSecondaryKey());
+        return call.submitEncodedRead(type, partition, request.getBody(), readClass, pinnedNodeId, decoder);
+    }
+
+    private static boolean holdsEvent(ByteReader answer, int partition) {
+        ReadHeader.read(answer, partition);
+        return answer.readBoolean();
+    }
+}

@@ -1,0 +1,110 @@
+package com.nivaro.velocity.server.network;
+
+import com.nivaro.velocity.client.Futures;
+import com.nivaro.velocity.client.RequestRouter;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.UnroutedRequest;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+
+/** Serves the authorized {@link UnroutedRequest}s of one shard's clients. Confined to that shard's thread. */
+final class UnroutedRequests {
+    private static final long MAX_PENDING_BYTES = 16 << 20;
+    private static final int REQUEST_OVERHEAD_BYTES = 1024;
+    private static final long SCHEMA_POLL_INTERVAL_MILLIS = 2;
+
+    private final NetworkContext context;
+    private final LongSupplier announcedSchemaVersion;
+    private long pendingBytes;
+
+    private record PendingRequest(ClientConnection connection, long id, long deadlineNanos, int byteCount) {}
+
+    UnroutedRequests(NetworkContext context, LongSupplier announcedSchemaVersion) {
+        this.context = context;
+        this.announcedSchemaVersion = announcedSchemaVersion;
+    }
+
+    void receiveRequest(ClientConnection connection, ByteReader frame) {
+        FrameType type = FrameType.read(frame);
+        long requestId = frame.readVarLong();
+        int pinnedNodeId = frame.readVarInt() == UnroutedRequest.LOCAL_REPLICA
+                ? context.config().nodeId()
+                : NodeAddress.NO_NODE;
+        long timeoutMillis = Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS);
+        PendingRequest request = new PendingRequest(
+                connection,
+                requestId,
+                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
+                frame.getRemaining() + REQUEST_OVERHEAD_BYTES);
+        pendingBytes += request.byteCount;
+        try {
+            routeRequest(type, frame, pinnedNodeId, request.deadlineNanos)
+                    .whenCompleteAsync(
+                            (answer, failure) -> {
+                                if (failure == null) {
+                                    sendAnswer(request, answer);
+                                } else {
+                                    sendRefusal(request, (VelocityException) Futures.unwrapFailure(failure));
+                                }
+                            },
+                            connection.channel.eventLoop());
+        } catch (VelocityException refusal) {
+            sendRefusal(request, refusal);
+        } catch (MalformedDataException exception) {
+            sendRefusal(
+                    request,
+                    new VelocityException(ErrorCode.INVALID_INPUT, "malformed request: " + exception.getMessage()));
+        }
+    }
+
+    private CompletableFuture<RequestRouter.RoutedAnswer> routeRequest(
+            FrameType type, ByteReader body, int pinnedNodeId, long deadlineNanos) {
+        RequestRouter router = context.router().getNow(null);
+        if (router == null) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM, "the node is starting, or has no credentials_file and so routes nothing");
+        }
+        if (pendingBytes > MAX_PENDING_BYTES) {
+            throw new VelocityException(
+                    ErrorCode.OVERLOADED,
+                    "too many requests wait for the node to route them; a credential with hash_key avoids that");
+        }
+        return router.routeRequest(type, body, announcedSchemaVersion.getAsLong(), pinnedNodeId, deadlineNanos);
+    }
+
+    /** A shard announces a version of the schema before any answer that uses it, and another node can be ahead. */
+    private void sendAnswer(PendingRequest request, RequestRouter.RoutedAnswer answer) {
+        if (answer.schemaVersion() <= announcedSchemaVersion.getAsLong()) {
+            pendingBytes -= request.byteCount;
+            MetadataRequests.writeAnswer(
+                    request.connection.getResponseBuffer(),
+                    request.id,
+                    writer -> writer.writeBytes(
+                            answer.body().getArray(), 0, answer.body().getSize()));
+        } else if (System.nanoTime() - request.deadlineNanos >= 0) {
+            sendRefusal(request, new VelocityException(ErrorCode.OUTCOME_UNKNOWN, "the node has an older schema"));
+        } else {
+            request.connection
+                    .channel
+                    .eventLoop()
+                    .schedule(() -> sendAnswer(request, answer), SCHEMA_POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sendRefusal(PendingRequest request, VelocityException refusal) {
+        pendingBytes -= request.byteCount;
+        Responses.writeError(
+                request.connection.getResponseBuffer(),
+                request.id,
+                refusal.getCode(),
+                String.valueOf(refusal.getMessage()));
+    }
+}
