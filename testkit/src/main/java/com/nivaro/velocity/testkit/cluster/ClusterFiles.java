@@ -152,8 +152,7 @@ record ClusterFiles(Path directory) {
     void copyNodeConfig(LocalNode source, LocalNode target) {
         editNodeConfig(
                 target,
-                config -> config.setAll(YAMLMapper.shared().readValue(source.getConfigFile(), ObjectNode.class))
-                        .remove("clock_offset"));
+                config -> config.setAll(YAMLMapper.shared().readValue(source.getConfigFile(), ObjectNode.class)));
     }
 
     void editNodeConfig(LocalNode node, Consumer<ObjectNode> edit) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.cluster;
 
+import com.nivaro.velocity.testkit.clock.ClockControl;
 import com.nivaro.velocity.testkit.os.Programs;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +42,7 @@ public record Installation(Path homeDirectory, String nodeMainClass) {
         Stream.of(System.getenv().getOrDefault("VELOCITY_NODE_JAVA_OPTIONS", "").split("\\s+"))
                 .filter(option -> !option.isEmpty())
                 .forEach(jvmOptions::add);
+        jvmOptions.addAll(new ClockControl(configFile).prepareJvmOptions());
         List<String> command = Programs.createJavaCommand(jvmOptions, nodeMainClass);
         command.addAll(List.of("server", "--config", configFile.toString()));
         return command;

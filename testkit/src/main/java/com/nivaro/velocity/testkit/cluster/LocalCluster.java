@@ -4,6 +4,8 @@ import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.Credential;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
+import com.nivaro.velocity.testkit.clock.ClockControl;
+import com.nivaro.velocity.testkit.clock.ClockError;
 import com.nivaro.velocity.testkit.lab.LabOptions;
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
@@ -169,7 +171,7 @@ public final class LocalCluster {
 
     /** Sets the offset of the node's wall clock, from its next start on. */
     public void setClockOffset(int nodeId, Duration offset) {
-        files.editNodeConfig(getNode(nodeId), config -> config.put("clock_offset", offset.toMillis() + "ms"));
+        new ClockControl(getNode(nodeId).getConfigFile()).setErrors(new ClockError(offset, 1), ClockError.NONE);
     }
 
     /** Waits up to 120 s until every node serves. Fails at once, with its log, if a node is not running. */

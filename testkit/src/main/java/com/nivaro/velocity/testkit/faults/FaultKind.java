@@ -15,6 +15,9 @@ public enum FaultKind {
     KILL_DURING_CHECKPOINT,
     KILL_DURING_TRANSFER,
     CLOCK_OFFSET,
+    CLOCK_STEP,
+    CLOCK_DRIFT,
+    CLOCK_FREEZE,
     WIPED_DISK,
     OLD_DISK,
     OLD_DISK_REBOOT,
@@ -59,7 +62,10 @@ public enum FaultKind {
             case KILL_ALL -> ProcessFaults.killAllNodes(target);
             case KILL_DURING_CHECKPOINT -> CheckpointFaults.killDuringCheckpoint(target);
             case KILL_DURING_TRANSFER -> CheckpointFaults.killDuringTransfer(target);
-            case CLOCK_OFFSET -> ProcessFaults.offsetClock(target);
+            case CLOCK_OFFSET -> ClockFaults.offsetClock(target);
+            case CLOCK_STEP -> ClockFaults.stepClocks(target);
+            case CLOCK_DRIFT -> ClockFaults.driftClocks(target);
+            case CLOCK_FREEZE -> ClockFaults.freezeClock(target);
             case WIPED_DISK -> DiskFaults.wipeDisk(target);
             case OLD_DISK -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ false);
             case OLD_DISK_REBOOT -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ true);

@@ -1,12 +1,9 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.testkit.cluster.LocalNode;
-import java.time.Duration;
 
-/** Faults that stop, pause or reconfigure processes and leave their disks intact. */
+/** Faults that stop or pause processes and leave their disks intact. */
 final class ProcessFaults {
-    private static final Duration CLOCK_OFFSET = Duration.ofDays(1);
-
     private ProcessFaults() {}
 
     static Injection killNode(FaultTarget target) {
@@ -45,28 +42,6 @@ final class ProcessFaults {
         }
         target.supervisor().startAllNodes();
         return Injection.createHit(description.toString());
-    }
-
-    /** Runs the node with a wrong clock for a while, if possible as an owner. */
-    static Injection offsetClock(FaultTarget target) {
-        boolean isFast = target.random().nextBoolean();
-        try {
-            restartWithClockOffset(target, isFast ? CLOCK_OFFSET : CLOCK_OFFSET.negated());
-            target.probe().waitUntilRecovered();
-            target.probe().waitForOwnership(target.getNodeId());
-            int ownedCount =
-                    target.probe().getOwnedPartitions(target.getNodeId()).size();
-            return Injection.createHit("a day %s, owning %d partitions %s"
-                    .formatted(isFast ? "fast" : "slow", ownedCount, target.holdFault()));
-        } finally {
-            restartWithClockOffset(target, Duration.ZERO);
-        }
-    }
-
-    private static void restartWithClockOffset(FaultTarget target, Duration offset) {
-        target.getCluster().setClockOffset(target.getNodeId(), offset);
-        target.supervisor().stopNode(target.getNodeId());
-        target.supervisor().startNode(target.getNodeId());
     }
 
     private static Injection startAfterDowntime(FaultTarget target) {
