@@ -55,6 +55,9 @@ final class CollectionArena {
 
     /** Returns the cell of the list's element or the map's key that equals {@code value}, or {@link #NOT_FOUND}. */
     int findCell(ValueType collectionType, long collection, ValueType type, long value) {
+        if (collectionType == ValueType.MAP && type == ValueType.DOUBLE) {
+            return findIntegerKey(collection, Double.longBitsToDouble(value));
+        }
         int step = collectionType == ValueType.MAP ? 2 : 1;
         for (int cell = Ranges.getStart(collection); cell < Ranges.getEnd(collection); cell += step) {
             // CEL finds NaN in a list, although NaN does not equal itself.
@@ -94,6 +97,16 @@ final class CollectionArena {
                 && (leftType.isCollection()
                         ? haveEqualCells(leftType, left, right)
                         : strings.compareStrings(left, right) == 0);
+    }
+
+    /** Unlike a comparison, a lookup does not round the keys to doubles. */
+    private int findIntegerKey(long map, double key) {
+        if (key != Math.rint(key) || key < -0x1p63 || key >= 0x1p64) {
+            return NOT_FOUND;
+        }
+        return key < 0x1p63
+                ? findCell(ValueType.MAP, map, ValueType.INT, (long) key)
+                : findCell(ValueType.MAP, map, ValueType.UINT, (long) (key - 0x1p64));
     }
 
     private boolean haveEqualCells(ValueType type, long left, long right) {
