@@ -9,8 +9,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param timeout null for the client's timeout
  * @param include names of secondary keys whose aggregates to return too, reflecting the event
- * @param excludeCurrent whether to return the primary key's aggregates from just before the event. It has no effect on
- *     a duplicate, which returns the current ones.
+ * @param excludeCurrent whether to return the primary key's aggregates from just before the event. A duplicate then
+ *     replays the first answer's aggregates or has none, and its included keys are missing; see {@link
+ *     AppendResult#hasAggregates}.
  */
 public record AppendOptions(@Nullable Duration timeout, List<String> include, boolean excludeCurrent) {
     public static final AppendOptions DEFAULTS = new AppendOptions(null, List.of(), false);

@@ -9,10 +9,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * The acknowledgement of an event that is durable in two zones.
  *
- * @param aggregates the primary key's at {@code position} and {@code asOf}, including the event
+ * @param aggregates the primary key's at {@code position} and {@code asOf}, including the event unless the append had
+ *     {@link AppendOptions#excludeCurrent}
  * @param originalPosition where the event was first applied if it is a duplicate, otherwise null
  * @param included the answers for {@link AppendOptions#include}, by key name
- * @param missing the included key names that were not ready by the deadline
+ * @param missing the included key names that the event has no value for or that were not ready by the deadline; all
+ *     of them for a duplicate with {@link AppendOptions#excludeCurrent}
  * @param decision the outcome if the event names a decision, otherwise null. A duplicate has the original outcome.
  */
 public record AppendResult(
@@ -28,6 +30,14 @@ public record AppendResult(
     /** Returns whether the event named a decision that declined it. */
     public boolean isDeclined() {
         return decision != null && !decision.approved();
+    }
+
+    /**
+     * Returns false for a duplicate with {@link AppendOptions#excludeCurrent} whose first answer is not stored, because
+     * that call lacked the option or was made more than 24 hours ago.
+     */
+    public boolean hasAggregates() {
+        return !aggregates.getNames().isEmpty();
     }
 
     public boolean isDuplicate() {

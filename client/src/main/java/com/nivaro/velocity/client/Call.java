@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.UnroutedRequest;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -12,10 +13,26 @@ import java.util.concurrent.CompletableFuture;
 
 /** One call of the public API: what its requests share, and how they are built. */
 record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
-    <T> CompletableFuture<T> submitWrite(FrameType type, int partition, ByteWriter body, Request.Decoder<T> decoder) {
+    <T> Request<T> submitWrite(FrameType type, int partition, ByteWriter body, Request.Decoder<T> decoder) {
         return cluster.hasClearValue(type, body)
                 ? submitUnrouted(type, partition, body, NodeAddress.NO_NODE, decoder)
                 : submitter.submit(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
+    }
+
+    /** Binds the idempotency key of the decision in {@code body}, and then sends it to the partition of its primary key. */
+    <T> CompletableFuture<T> submitDecision(
+            int bindingPartition, int keyPartition, ByteWriter body, Request.Decoder<T> decoder) {
+        Request<Boolean> binding = submitWrite(FrameType.BIND, bindingPartition, body, (answer, partition, nodeId) -> {
+            Position.read(answer, partition);
+            return answer.hasRemaining() && answer.readBoolean();
+        });
+        return binding.thenCompose(isNew -> submitWrite(FrameType.DECIDE, keyPartition, body, decoder)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof VelocityException cause
+                                        && !cause.isOutcomeUnknown()
+                                        && (isNew || binding.hasUnansweredAttempt())
+                                ? Request.getErrorAfterBinding(cause)
+                                : failure)));
     }
 
     /** Sends {@code query} after the freshness bounds that every read starts with. */
@@ -74,7 +91,7 @@ record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
     }
 
     /** {@code affinity} is the partition of the clear key, which is neither sent nor where the key is stored. */
-    private <T> CompletableFuture<T> submitUnrouted(
+    private <T> Request<T> submitUnrouted(
             FrameType type, int affinity, ByteWriter body, int pinnedNodeId, Request.Decoder<T> decoder) {
         Request<T> request = new Request<>(
                 Request.Kind.UNROUTED,

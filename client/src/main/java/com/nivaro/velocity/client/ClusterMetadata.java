@@ -146,7 +146,7 @@ final class ClusterMetadata {
         }
         if (other.getPartitionCount() != layout.getPartitionCount()
                 || (welcome.schema().version() == schema.version()
-                        && !welcome.schema().equals(schema))) {
+                        && !welcome.schema().hasSameEncoding(schema))) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
                     "the schema or layout of node %d differs from the one that this client started with"

@@ -151,7 +151,7 @@ final class ConnectionPool {
         if (version > cluster.getSchema().version()) {
             SchemaDescriptor schema = SchemaDescriptor.read(frame);
             cluster.updateHashings(StreamHashing.readAll(frame), version);
-            cluster.updateSchema(schema);
+            cluster.updateSchema(schema.readDefaults(frame));
         }
         return version;
     }

@@ -44,7 +44,7 @@ final class Dispatcher {
     }
 
     static VelocityException createClosedError() {
-        return new VelocityException(ErrorCode.NO_QUORUM, "the client is closed");
+        return new VelocityException(ErrorCode.CLIENT_CLOSED, "the client is closed");
     }
 
     ConnectionPool getPool() {
@@ -83,7 +83,7 @@ final class Dispatcher {
         PartitionOwner hint = new PartitionOwner(request.partition, response.readVarInt(), response.readVarLong());
         request.pendingMask &= ~(1 << index);
         long nowNanos = System.nanoTime();
-        if (request.kind == Request.Kind.WRITE && refusal.isRetryable()) {
+        if (request.kind == Request.Kind.WRITE && refusal.getCode().isTransient()) {
             pool.getRoute(request.partition).recordWriteFailure(index, nowNanos);
         }
         handleRefusal(request, refusal, nowNanos);
@@ -290,7 +290,7 @@ final class Dispatcher {
         boolean overloaded = refusal.getCode() == ErrorCode.OVERLOADED;
         boolean expired = nowNanos >= request.nodeDeadlineNanos;
         boolean resolved = request.pendingMask == 0 && !request.isOutcomeUnknown();
-        if (!refusal.isRetryable()
+        if (!refusal.getCode().isTransient()
                 || request.kind == Request.Kind.OPERATOR
                 || (overloaded && resolved && !overloadRetryBudget.tryAcquireAttempt())) {
             failRequest(request, refusal);

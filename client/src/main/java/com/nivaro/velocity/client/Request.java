@@ -139,6 +139,26 @@ final class Request<T> extends CompletableFuture<T> {
         };
     }
 
+    /** Returns whether an attempt other than the one that completed this request may have been logged. */
+    boolean hasUnansweredAttempt() {
+        return possiblyLogged || Integer.bitCount(pendingMask) > 1;
+    }
+
+    /**
+     * Returns the error of a decision that may have bound its idempotency key before {@code cause}, which then must not
+     * promise that it bound nothing. A repetition of the call binds nothing, and reports the cause's own code.
+     */
+    static VelocityException getErrorAfterBinding(VelocityException cause) {
+        return switch (cause.getCode()) {
+            case OVERLOADED, NO_QUORUM, IDENTITY_CONFLICT -> cause;
+            default ->
+                new VelocityException(
+                        ErrorCode.NO_QUORUM,
+                        "the decision was not executed, but its idempotency key may be bound to its key: "
+                                + cause.getMessage());
+        };
+    }
+
     /** Returns the error to report when {@code cause} ends this request. */
     VelocityException getFinalError(VelocityException cause) {
         if (isOutcomeUnknown() && cause.getCode() != ErrorCode.IDENTITY_CONFLICT) {
@@ -149,7 +169,14 @@ final class Request<T> extends CompletableFuture<T> {
                                     : "the command may have taken effect, or may still; it is safe to repeat: ")
                             + cause.getMessage());
         }
+        if (type == FrameType.BIND && (possiblyLogged || pendingMask != 0)) {
+            return getErrorAfterBinding(cause);
+        }
         return switch (cause.getCode()) {
+            case POSITION_NOT_REACHED ->
+                type.isForwardable()
+                        ? new VelocityException(ErrorCode.NO_QUORUM, String.valueOf(cause.getMessage()))
+                        : cause;
             case NOT_OWNER, WRONG_SHARD, OUTCOME_UNKNOWN ->
                 new VelocityException(ErrorCode.NO_QUORUM, String.valueOf(cause.getMessage()));
             default -> cause;

@@ -3,7 +3,6 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,7 +49,7 @@ final class Submitter {
         return eventLoop.inEventLoop();
     }
 
-    <T> CompletableFuture<T> submit(Request<T> request) {
+    <T> Request<T> submit(Request<T> request) {
         // An operator must be able to inspect a cluster through a saturated client.
         int limit = request.kind == Request.Kind.OPERATOR ? 2 * VelocityClientBuilder.MAX_IN_FLIGHT_LIMIT : maxInFlight;
         if (!inFlight.tryAcquire(limit)) {

@@ -63,7 +63,8 @@ class LifecycleTest extends FakeClusterFixture {
     @Test
     void failsCallsAfterClose() {
         client.close();
-        assertFailure(startAppend(), ErrorCode.NO_QUORUM, "closed");
+        assertFailure(startAppend(), ErrorCode.CLIENT_CLOSED, "closed");
+        assertThat(FakeCluster.getFailure(startAppend()).isRetryable()).isFalse();
     }
 
     @Test

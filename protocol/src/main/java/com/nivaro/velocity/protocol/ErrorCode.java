@@ -30,7 +30,9 @@ public enum ErrorCode {
     /** The cluster was restored from a backup, and no operator has accepted the lost interval yet. */
     RESTORE_NOT_ACCEPTED(40, 409, false),
     /** The decision reads an aggregate that was added to a live schema, and whose window is not covered yet. */
-    AGGREGATE_INCOMPLETE(50, 409, false);
+    AGGREGATE_INCOMPLETE(50, 409, true),
+    /** The Java client has been closed. No node sends it. */
+    CLIENT_CLOSED(51, 503, false);
 
     private final int wireCode;
     private final int httpStatus;
@@ -59,9 +61,14 @@ public enum ErrorCode {
         return httpStatus;
     }
 
-    /** Returns whether the same request can succeed later. */
+    /** Returns whether the same request can succeed later, with no change by the caller or an operator. */
     public boolean isRetryable() {
         return retryable;
+    }
+
+    /** Returns whether a client retries within one call, because the cause normally ends within its timeout. */
+    public boolean isTransient() {
+        return retryable && this != AGGREGATE_INCOMPLETE;
     }
 
     /** Returns whether a later version of the schema may accept a request that has been refused with this code. */

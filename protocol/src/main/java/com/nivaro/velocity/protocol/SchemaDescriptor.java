@@ -1,6 +1,9 @@
 package com.nivaro.velocity.protocol;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names and types that a client needs to encode requests. The index of an element is its id on the wire. A later
@@ -15,8 +18,27 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         TIMESTAMP
     }
 
-    /** A field of an event or a parameter of a decision. Only decisions write a {@code mutable} field. Clients send the keyed hash of a {@code sensitive} one. */
-    public record Field(String name, FieldType type, boolean required, boolean mutable, boolean sensitive) {
+    /**
+     * A field of an event or a parameter of a decision. Only decisions write a {@code mutable} field. Clients send the
+     * keyed hash of a {@code sensitive} one.
+     *
+     * @param defaultText the default of a string, or null. A client learns only those of an event's fields.
+     */
+    public record Field(
+            String name,
+            FieldType type,
+            boolean required,
+            boolean mutable,
+            boolean sensitive,
+            @Nullable String defaultText) {
+        public Field(String name, FieldType type, boolean required, boolean mutable, boolean sensitive) {
+            this(name, type, required, mutable, sensitive, null);
+        }
+
+        public Field withDefaultText(@Nullable String text) {
+            return new Field(name, type, required, mutable, sensitive, text);
+        }
+
         public Field(String name, FieldType type, boolean required, boolean mutable) {
             this(name, type, required, mutable, false);
         }
@@ -124,5 +146,42 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
 
     public void write(ByteWriter writer) {
         writer.writeVarLong(version).writeList(streams, Stream::write);
+    }
+
+    /** Returns whether requests are encoded alike for both. Defaults take no part, and a node of 0.1.0 sends none. */
+    public boolean hasSameEncoding(SchemaDescriptor other) {
+        ByteWriter bytes = new ByteWriter();
+        ByteWriter otherBytes = new ByteWriter();
+        write(bytes);
+        other.write(otherBytes);
+        return Arrays.equals(bytes.toByteArray(), otherBytes.toByteArray());
+    }
+
+    /** Writes each {@link Field#defaultText}. They end a frame, where a client of release 0.1.0 ignores them. */
+    public void writeDefaults(ByteWriter writer) {
+        for (Stream stream : streams) {
+            for (Field field : stream.fields) {
+                writer.writeBoolean(field.defaultText != null);
+                if (field.defaultText != null) {
+                    writer.writeString(field.defaultText);
+                }
+            }
+        }
+    }
+
+    /** Returns this descriptor with the output of {@link #writeDefaults}, if the frame has it. */
+    public SchemaDescriptor readDefaults(ByteReader reader) {
+        if (!reader.hasRemaining()) {
+            return this;
+        }
+        List<Stream> completeStreams = new ArrayList<>();
+        for (Stream stream : streams) {
+            List<Field> fields = new ArrayList<>();
+            stream.fields.forEach(
+                    field -> fields.add(field.withDefaultText(reader.readBoolean() ? reader.readString() : null)));
+            completeStreams.add(
+                    new Stream(stream.name, List.copyOf(fields), stream.keys, stream.stateFields, stream.decisions));
+        }
+        return new SchemaDescriptor(version, List.copyOf(completeStreams));
     }
 }

@@ -16,13 +16,13 @@ public record Welcome(
         List<PartitionOwner> owners,
         List<StreamHashing> hashings) {
     public static Welcome read(ByteReader reader) {
-        return new Welcome(
-                reader.readVarInt(),
-                reader.readVarInt(),
-                ClusterLayout.read(reader),
-                SchemaDescriptor.read(reader),
-                reader.readList(PartitionOwner::read),
-                StreamHashing.readAll(reader));
+        int nodeId = reader.readVarInt();
+        int shardCount = reader.readVarInt();
+        ClusterLayout layout = ClusterLayout.read(reader);
+        SchemaDescriptor schema = SchemaDescriptor.read(reader);
+        List<PartitionOwner> owners = reader.readList(PartitionOwner::read);
+        List<StreamHashing> hashings = StreamHashing.readAll(reader);
+        return new Welcome(nodeId, shardCount, layout, schema.readDefaults(reader), owners, hashings);
     }
 
     public void write(ByteWriter writer) {
@@ -30,5 +30,6 @@ public record Welcome(
         layout.write(writer);
         schema.write(writer);
         StreamHashing.writeAll(writer.writeList(owners, PartitionOwner::write), hashings);
+        schema.writeDefaults(writer);
     }
 }

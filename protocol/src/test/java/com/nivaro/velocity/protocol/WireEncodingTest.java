@@ -67,7 +67,7 @@ class WireEncodingTest {
                 1,
                 List.of(new SchemaDescriptor.Stream(
                         "transactions",
-                        List.of(field),
+                        List.of(field.withDefaultText("pos")),
                         List.of(new SchemaDescriptor.Key("card", 0, List.of("count"))),
                         List.of(field),
                         List.of(new SchemaDescriptor.Decision("refund", List.of(field))))));
@@ -90,13 +90,19 @@ class WireEncodingTest {
                 .isEqualTo(welcome);
         ByteWriter withoutHashings = new ByteWriter();
         new Welcome(2, 6, welcome.layout(), schema, welcome.owners(), List.of()).write(withoutHashings);
-        int releasedFrameLength = withoutHashings.getSize() - 1;
+        ByteWriter defaults = new ByteWriter();
+        schema.writeDefaults(defaults);
+        int releasedFrameLength = withoutHashings.getSize() - defaults.getSize() - 1;
         for (int length = 0; length < writer.getSize(); length++) {
             ByteReader truncated = new ByteReader(writer.getArray(), 0, length);
             if (length == releasedFrameLength) {
                 assertThat(Welcome.read(truncated).hashings())
                         .as("what a client of 0.1.0 reads has no AES-CMAC key")
                         .isEmpty();
+            } else if (length == writer.getSize() - defaults.getSize()) {
+                assertThat(Welcome.read(truncated).schema())
+                        .isNotEqualTo(schema)
+                        .matches(schema::hasSameEncoding);
             } else {
                 assertThatThrownBy(() -> Welcome.read(truncated)).isInstanceOf(MalformedDataException.class);
             }

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import java.util.Arrays;
@@ -40,6 +42,12 @@ public record FieldDefinition(
     }
 
     SchemaDescriptor.Field toDescriptor() {
-        return new SchemaDescriptor.Field(name, type, required, mutable, sensitive);
+        return new SchemaDescriptor.Field(
+                name,
+                type,
+                required,
+                mutable,
+                sensitive,
+                defaultText == null ? null : PackedText.read(new ByteReader(defaultText)));
     }
 }

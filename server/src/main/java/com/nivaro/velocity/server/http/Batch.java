@@ -1,9 +1,7 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -43,14 +41,14 @@ final class Batch<T> {
         return size;
     }
 
-    /** Returns an answer or a problem for each element. An unknown stream fails the whole request. */
+    /** Returns an answer or a problem for each element. An unknown stream fails a request without effect as a whole. */
     CompletableFuture<?> callForEach(Function<T, CompletableFuture<?>> operation) {
         List<CompletableFuture<Object>> results = elements == null
                 ? startCalls(mapElements(operation), Function.identity())
                 : startCalls(elements, operation);
         return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> Map.of(
-                        "results", results.stream().map(CompletableFuture::join).toList()));
+                .thenApply(_ -> combineResults(
+                        results.stream().map(CompletableFuture::join).toList()));
     }
 
     private static <E> List<CompletableFuture<Object>> startCalls(
@@ -69,13 +67,20 @@ final class Batch<T> {
     }
 
     private static Object toElementResult(@Nullable Object answer, @Nullable Throwable failure) {
-        if (failure == null) {
-            return Objects.requireNonNull(answer);
+        return failure == null ? Objects.requireNonNull(answer) : Problem.fromFailure(failure);
+    }
+
+    /** A stream can be created while a batch runs, and a problem for the whole request denies every effect. */
+    private static Object combineResults(List<Object> results) {
+        Problem unknownStream = null;
+        for (Object result : results) {
+            if (!(result instanceof Problem problem) || problem.outcomeUnknown()) {
+                return Map.of("results", results);
+            }
+            if (unknownStream == null && problem.code().equals(ErrorCode.UNKNOWN_STREAM.getExternalName())) {
+                unknownStream = problem;
+            }
         }
-        if (Futures.unwrapFailure(failure) instanceof VelocityException exception
-                && exception.getCode() == ErrorCode.UNKNOWN_STREAM) {
-            throw exception;
-        }
-        return Problem.fromFailure(failure);
+        return unknownStream == null ? Map.of("results", results) : unknownStream;
     }
 }

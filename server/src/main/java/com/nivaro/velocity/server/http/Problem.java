@@ -29,7 +29,9 @@ record Problem(
     private static final String METHOD_NOT_ALLOWED = "method_not_allowed";
 
     static final List<String> CODES = Stream.concat(
-                    Stream.of(ErrorCode.values()).map(ErrorCode::getExternalName),
+                    Stream.of(ErrorCode.values())
+                            .filter(code -> code != ErrorCode.CLIENT_CLOSED)
+                            .map(ErrorCode::getExternalName),
                     Stream.of(INTERNAL_ERROR, METHOD_NOT_ALLOWED))
             .toList();
 
@@ -45,7 +47,9 @@ record Problem(
 
     static Problem fromFailure(Throwable failure) {
         if (Futures.unwrapFailure(failure) instanceof VelocityException exception) {
-            return of(exception.getCode(), String.valueOf(exception.getMessage()));
+            return exception.getCode() == ErrorCode.CLIENT_CLOSED
+                    ? of(ErrorCode.NO_QUORUM, "this node is stopping")
+                    : of(exception.getCode(), String.valueOf(exception.getMessage()));
         }
         LOGGER.error("an HTTP request failed unexpectedly", failure);
         return new Problem(500, INTERNAL_ERROR, "unexpected failure; see the node's log", true, true, null);

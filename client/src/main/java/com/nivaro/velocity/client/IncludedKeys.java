@@ -1,0 +1,59 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/** Reads the keys of {@link AppendOptions#include}. The event is durable by then, so no failure may fail the call. */
+final class IncludedKeys {
+    private IncludedKeys() {}
+
+    /** Returns {@code result} with each included key, or with its name among the missing ones. */
+    static CompletableFuture<AppendResult> readKeys(
+            Call call, StreamCodec stream, Event event, AppendOptions options, AppendResult result) {
+        List<String> keyNames = options.include().stream().distinct().toList();
+        Map<String, CompletableFuture<ReadResult>> reads = new LinkedHashMap<>();
+        // The replay of a first answer has only stored values, and a new read would reflect this and later events.
+        if (!(options.excludeCurrent() && result.isDuplicate())) {
+            ReadOptions readOptions = ReadOptions.DEFAULTS
+                    .withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS)
+                    .withMinPosition(result.getToken());
+            for (String keyName : keyNames) {
+                try {
+                    String keyValue = stream.findKeyValue(stream.getKeyIndex(keyName), event);
+                    if (keyValue != null) {
+                        reads.put(keyName, EventCalls.readAggregates(call, stream, keyName, keyValue, readOptions));
+                    }
+                } catch (VelocityException invalidKey) {
+                    // A key that was added to a live schema does not limit the event's value, which then is no key.
+                    reads.put(keyName, CompletableFuture.failedFuture(invalidKey));
+                }
+            }
+        }
+        return Futures.whenAllDone(reads.values(), () -> addAnswers(result, keyNames, reads));
+    }
+
+    private static AppendResult addAnswers(
+            AppendResult result, List<String> keyNames, Map<String, CompletableFuture<ReadResult>> reads) {
+        Map<String, ReadResult> included = new LinkedHashMap<>();
+        reads.forEach((keyName, read) -> {
+            if (!read.isCompletedExceptionally()) {
+                included.put(keyName, read.join());
+            }
+        });
+        return new AppendResult(
+                result.aggregates(),
+                result.asOf(),
+                result.position(),
+                result.originalPosition(),
+                Collections.unmodifiableMap(included),
+                keyNames.stream()
+                        .filter(keyName -> !included.containsKey(keyName))
+                        .toList(),
+                result.decision(),
+                result.clusterId());
+    }
+}
