@@ -6,6 +6,8 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -15,7 +17,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
-/** The requests of {@code velocity backup} and {@code velocity restore accept}. */
+/** The requests of {@code velocity backup} and {@code velocity restore accept}, and history marks. */
 final class BackupCalls {
     private BackupCalls() {}
 
@@ -67,6 +69,23 @@ final class BackupCalls {
                 reads,
                 () -> Instant.ofEpochMilli(
                         reads.stream().mapToLong(Futures::getResult).min().orElseThrow()));
+    }
+
+    /** Uses writes, because a read could precede the first command of a new timeline. */
+    static CompletableFuture<Lineage> markHistory(Call call) {
+        List<CompletableFuture<Lineage.Partition>> answers = IntStream.range(
+                        0, call.cluster().getLayout().getPartitionCount())
+                .mapToObj(partition -> call.submitWrite(
+                        FrameType.MARK_HISTORY,
+                        partition,
+                        new ByteWriter(0),
+                        (answer, answerPartition, nodeId) -> new Lineage.Partition(
+                                Position.read(answer, answerPartition).offset(),
+                                Timeline.readList(answer, call.cluster().getClusterId()))))
+                .toList();
+        return Futures.whenAllDone(
+                answers,
+                () -> new Lineage(answers.stream().map(Futures::getResult).toList()));
     }
 
     static CompletableFuture<Optional<Instant>> acceptRestore(Call call) {

@@ -12,10 +12,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -24,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Decisions, key state, outcome lookups and the outcome feed. */
+/** Decisions, key state and outcome lookups. */
 final class DecisionCalls {
     private static final String IDEMPOTENCY_KEY_LABEL = "the idempotency key";
 
@@ -164,53 +161,7 @@ final class DecisionCalls {
 
     static CompletableFuture<OutcomePage> readOutcomes(
             Call call, String streamName, @Nullable String cursorText, int limit, ReadOptions options) {
-        StreamCodec stream = call.cluster().getStream(streamName);
-        if (limit < 1 || limit > VelocityClient.MAX_OUTCOME_PAGE_SIZE) {
-            throw new VelocityException(
-                    ErrorCode.INVALID_INPUT,
-                    "limit=%d is outside 1 to %d".formatted(limit, VelocityClient.MAX_OUTCOME_PAGE_SIZE));
-        }
-        OutcomeCursor cursor =
-                OutcomeCursor.parse(cursorText, streamName, call.cluster().getLayout());
-        int partitionCount = call.cluster().getLayout().getPartitionCount();
-        // Twice the even share fills most pages without fetching many outcomes that do not fit.
-        int partitionLimit =
-                Math.min(Math.min(limit, Limits.MAX_OUTCOME_FEED_COUNT), Math.max(32, 2 * limit / partitionCount));
-        List<CompletableFuture<List<DecisionResult>>> reads = new ArrayList<>();
-        for (int index = 0; index < partitionCount; index++) {
-            ByteWriter query = new ByteWriter()
-                    .writeVarLong(stream.getId())
-                    .writeVarLong(cursor.getConsumedCount(index))
-                    .writeVarLong(partitionLimit);
-            reads.add(call.submitRead(
-                    FrameType.READ_OUTCOME_FEED,
-                    index,
-                    false,
-                    query,
-                    options.withMaxStalenessMillis(0),
-                    (answer, partition, nodeId) -> {
-                        ReadHeader.read(answer, partition);
-                        return answer.readList(
-                                element -> readOwnOutcome(call.cluster(), stream, true, element, partition));
-                    }));
-        }
-        return Futures.whenAllDone(reads, () -> createPage(reads, cursor, limit));
-    }
-
-    /** Takes the oldest outcomes first. A partition that failed is skipped, unless the page would seem to be the end. */
-    private static OutcomePage createPage(
-            List<CompletableFuture<List<DecisionResult>>> reads, OutcomeCursor cursor, int limit) {
-        List<DecisionResult> outcomes = reads.stream()
-                .filter(read -> !read.isCompletedExceptionally())
-                .flatMap(read -> read.join().stream())
-                // The sort is stable and log time never decreases, so each partition keeps its order.
-                .sorted(Comparator.comparingLong(DecisionResult::time))
-                .limit(limit)
-                .toList();
-        if (outcomes.isEmpty()) {
-            reads.forEach(Futures::getResult);
-        }
-        return new OutcomePage(outcomes, cursor.advance(outcomes).toString());
+        return FeedCall.readOutcomes(call, streamName, cursorText, limit, options);
     }
 
     static DecisionResult readOwnOutcome(

@@ -1,29 +1,37 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.OpaqueText;
+import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A point in the outcome feed of one stream.
+ * A point in the outcome feed of one stream. Outcomes are numbered within a partition, and a new {@link Timeline} reuses
+ * the numbers of lost ones. The cursor so has a count for each timeline that it has met.
  *
- * @param consumedCounts by partition, how many outcomes precede the cursor; it shares only its encoding with tokens
+ * @param countsByTimeline for each timeline, in the order of meeting them, how many outcomes of each partition have been
+ *     consumed, inherited ones included; the counts share only their encoding with tokens
  */
-record OutcomeCursor(String streamName, Token consumedCounts) {
+record OutcomeCursor(String streamName, Map<UUID, Token> countsByTimeline) {
     /** A null {@code text} is the start of the feed. */
-    static OutcomeCursor parse(@Nullable String text, String streamName, ClusterLayout layout) {
+    static OutcomeCursor parse(@Nullable String text, String streamName, UUID clusterId) {
         if (text == null) {
-            return new OutcomeCursor(streamName, Token.of(layout.getClusterId(), Map.of()));
+            return create(streamName, List.of(Token.of(clusterId, Map.of())));
         }
-        OutcomeCursor cursor = OpaqueText.OUTCOME_CURSOR.decode(
-                text, reader -> new OutcomeCursor(reader.readString(), Token.read(reader)));
-        cursor.consumedCounts.requireCluster(layout);
+        OutcomeCursor cursor = OpaqueText.FORKED_OUTCOME_CURSOR.isFormatOf(text)
+                ? OpaqueText.FORKED_OUTCOME_CURSOR.decode(text, in -> create(in.readString(), in.readList(Token::read)))
+                : OpaqueText.OUTCOME_CURSOR.decode(text, in -> create(in.readString(), List.of(Token.read(in))));
         if (!cursor.streamName.equals(streamName)) {
             throw new VelocityException(
                     ErrorCode.INVALID_TOKEN,
@@ -32,20 +40,84 @@ record OutcomeCursor(String streamName, Token consumedCounts) {
         return cursor;
     }
 
-    long getConsumedCount(int partition) {
-        return consumedCounts.getOffset(partition);
+    /** Returns how many outcomes of the history that {@code timelines} describe have been consumed. */
+    long getConsumedCount(int partition, List<Timeline> timelines) {
+        long consumedCount = 0;
+        for (int index = 0; index < timelines.size(); index++) {
+            Token counts = countsByTimeline.get(timelines.get(index).id());
+            if (counts != null) {
+                consumedCount =
+                        Math.max(consumedCount, Math.min(counts.getOffset(partition), getEnd(timelines, index)));
+            }
+        }
+        return consumedCount;
     }
 
-    OutcomeCursor advance(List<DecisionResult> outcomes) {
-        Map<Integer, Long> counts = consumedCounts.getOffsets();
-        outcomes.forEach(outcome -> counts.merge(outcome.position().partition(), 1L, Long::sum));
-        return new OutcomeCursor(streamName, Token.of(consumedCounts.getClusterId(), counts));
+    /** Predicts {@link #getConsumedCount} before the timelines are known: the count in the newest one. */
+    long getExpectedCount(int partition) {
+        return countsByTimeline.values().stream()
+                .map(counts -> counts.getOffset(partition))
+                .reduce(0L, (earlier, later) -> later > 0 ? later : earlier);
     }
 
+    /** Returns the cursor after {@code outcomes}, which must follow this one in each partition. */
+    OutcomeCursor advance(List<DecisionResult> outcomes, Map<Integer, List<Timeline>> timelinesByPartition) {
+        Map<Integer, Long> addedCounts = outcomes.stream()
+                .collect(Collectors.groupingBy(outcome -> outcome.position().partition(), Collectors.counting()));
+        Map<UUID, Map<Integer, Long>> newCounts = new LinkedHashMap<>();
+        countsByTimeline.forEach((id, counts) -> newCounts.put(id, counts.getOffsets()));
+        timelinesByPartition.forEach((partition, timelines) -> {
+            long consumedCount = getConsumedCount(partition, timelines) + addedCounts.getOrDefault(partition, 0L);
+            for (int index = 0; index < timelines.size(); index++) {
+                Map<Integer, Long> counts =
+                        newCounts.computeIfAbsent(timelines.get(index).id(), id -> new TreeMap<>());
+                long count = Math.min(consumedCount, getEnd(timelines, index));
+                // A count never falls, because a later restore can bring more of its timeline back.
+                if (count > 0) {
+                    counts.merge(partition, count, Math::max);
+                }
+            }
+        });
+        List<Token> tokens = new ArrayList<>();
+        newCounts.forEach((id, counts) -> tokens.add(Token.of(id, counts)));
+        return create(streamName, tokens);
+    }
+
+    /** Throws {@link ErrorCode#INVALID_TOKEN} unless the cursor comes from this cluster or from a relative of it. */
+    void requireCommonTimeline(UUID clusterId, Collection<List<Timeline>> timelines) {
+        if (!countsByTimeline.containsKey(clusterId)
+                && timelines.stream()
+                        .flatMap(List::stream)
+                        .map(Timeline::id)
+                        .noneMatch(countsByTimeline::containsKey)) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_TOKEN,
+                    "the cursor comes from cluster %s, which shares no history with cluster %s"
+                            .formatted(countsByTimeline.keySet(), clusterId));
+        }
+    }
+
+    /** Uses the shorter format for as long as there is one timeline. */
     @Override
     public String toString() {
-        ByteWriter writer = OpaqueText.OUTCOME_CURSOR.beginEncoding().writeString(streamName);
-        consumedCounts.write(writer);
-        return OpaqueText.OUTCOME_CURSOR.endEncoding(writer);
+        List<Token> counts = List.copyOf(countsByTimeline.values());
+        OpaqueText format = counts.size() == 1 ? OpaqueText.OUTCOME_CURSOR : OpaqueText.FORKED_OUTCOME_CURSOR;
+        ByteWriter writer = format.beginEncoding().writeString(streamName);
+        if (counts.size() == 1) {
+            counts.get(0).write(writer);
+        } else {
+            writer.writeList(counts, Token::write);
+        }
+        return format.endEncoding(writer);
+    }
+
+    private static OutcomeCursor create(String streamName, List<Token> counts) {
+        Map<UUID, Token> countsByTimeline = new LinkedHashMap<>();
+        counts.forEach(token -> countsByTimeline.put(token.getClusterId(), token));
+        return new OutcomeCursor(streamName, countsByTimeline);
+    }
+
+    private static long getEnd(List<Timeline> timelines, int index) {
+        return index + 1 < timelines.size() ? timelines.get(index + 1).inheritedCount() : Long.MAX_VALUE;
     }
 }

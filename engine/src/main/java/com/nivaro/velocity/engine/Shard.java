@@ -102,7 +102,7 @@ public final class Shard implements AutoCloseable {
                 return;
             }
             switch (type) {
-                case APPEND, BIND, DECIDE, ACCEPT_RESTORE ->
+                case APPEND, BIND, DECIDE, ACCEPT_RESTORE, MARK_HISTORY ->
                     getReplica(partition).receiveWrite(type, request, frame, arrivalNanos);
                 case READ_AGGREGATES,
                         READ_EVENT,

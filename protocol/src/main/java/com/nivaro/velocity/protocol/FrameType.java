@@ -30,6 +30,7 @@ public enum FrameType {
     READ_SCHEMA_PROGRESS(86),
 
     BACKUP_STEP(75),
+    MARK_HISTORY(77),
     ACCEPT_RESTORE(76);
 
     private static final @Nullable FrameType[] BY_CODE = new FrameType[256];

@@ -6,7 +6,10 @@ import java.util.function.Function;
 /** The text form of tokens and cursors: URL-safe Base64 of a format byte, a content and the CRC-32C of both. */
 public enum OpaqueText {
     TOKEN(0x01, "token"),
-    OUTCOME_CURSOR(0x41, "cursor");
+    OUTCOME_CURSOR(0x41, "cursor"),
+    /** A cursor that names several timelines. */
+    FORKED_OUTCOME_CURSOR(0x42, "cursor"),
+    HISTORY_MARK(0x51, "mark");
 
     private static final Base64.Encoder ENCODER = Base64.getUrlEncoder().withoutPadding();
 
@@ -28,6 +31,15 @@ public enum OpaqueText {
     public String endEncoding(ByteWriter writer) {
         writer.writeInt(Hashes.computeCrc32c(writer.getArray(), writer.getSize()));
         return ENCODER.encodeToString(writer.toByteArray());
+    }
+
+    /** Returns whether {@code text} starts with the format byte of this kind. It may still be malformed. */
+    public boolean isFormatOf(String text) {
+        try {
+            return text.length() >= 2 && Base64.getUrlDecoder().decode(text.substring(0, 2))[0] == formatCode;
+        } catch (IllegalArgumentException notBase64) {
+            return false;
+        }
     }
 
     /** Decodes {@code text}, or throws {@link ErrorCode#INVALID_TOKEN}. */

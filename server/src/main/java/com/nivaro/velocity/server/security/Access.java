@@ -13,6 +13,8 @@ public enum Access {
     READ_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide"),
     READ_ANY_STREAM(Role.READ.getBit(), "role read on any stream"),
     READ_ANY_STREAM_OUTCOME(Role.READ.getBit() | Role.DECIDE.getBit(), "role read or decide on any stream"),
+    WRITE_ANY_STREAM(Role.APPEND.getBit() | Role.DECIDE.getBit(), "role append or decide on any stream"),
+
     /** The default of every frame type and route. */
     ADMINISTER_CLUSTER(Role.ADMIN.getBit(), "role admin on *");
 

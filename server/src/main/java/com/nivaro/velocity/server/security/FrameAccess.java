@@ -14,6 +14,7 @@ public final class FrameAccess {
     public static Access getAccess(FrameType type) {
         return switch (type) {
             case PING -> Access.AUTHENTICATED;
+            case MARK_HISTORY -> Access.WRITE_ANY_STREAM;
             case APPEND -> Access.APPEND_TO_STREAM;
             case BIND, DECIDE -> Access.DECIDE_ON_STREAM;
             case READ_AGGREGATES, READ_EVENT, READ_STATE, READ_OUTCOME_FEED -> Access.READ_STREAM;

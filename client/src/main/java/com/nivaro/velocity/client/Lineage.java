@@ -1,0 +1,77 @@
+package com.nivaro.velocity.client;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.Hashes;
+import com.nivaro.velocity.protocol.OpaqueText;
+import com.nivaro.velocity.protocol.Timeline;
+import java.util.List;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * The timelines of every partition, and its offset at {@code markHistory}. A writer that can send its input
+ * again stores marks with its progress, and so finds out what a restore or an accepted data loss has kept.
+ */
+public final class Lineage {
+    private final List<Partition> partitions;
+
+    /** {@code timelines} count offsets. */
+    record Partition(long offset, List<Timeline> timelines) {
+        UUID findTimelineId(long earlierOffset) {
+            int index = timelines.size() - 1;
+            while (index > 0 && timelines.get(index).inheritedCount() >= earlierOffset) {
+                index--;
+            }
+            return timelines.get(index).id();
+        }
+    }
+
+    private record Mark(long timelinesHash, List<Long> offsets) {
+        static Mark parse(String text) {
+            return OpaqueText.HISTORY_MARK.decode(
+                    text, reader -> new Mark(reader.readLong(), reader.readList(ByteReader::readVarLong)));
+        }
+    }
+
+    Lineage(List<Partition> partitions) {
+        this.partitions = partitions;
+    }
+
+    /** Returns an opaque, URL-safe name of this point in the cluster's history. */
+    public String getMark() {
+        List<Long> offsets = listOffsets();
+        ByteWriter writer = OpaqueText.HISTORY_MARK.beginEncoding().writeLong(hashTimelines(offsets));
+        return OpaqueText.HISTORY_MARK.endEncoding(
+                writer.writeList(offsets, (offset, out) -> out.writeVarLong(offset)));
+    }
+
+    /**
+     * Returns whether the history up to {@code earlierMark} is intact, so that the cluster holds every write that was
+     * acknowledged before it. A malformed mark is an {@code INVALID_TOKEN}.
+     */
+    public boolean contains(String earlierMark) {
+        Mark mark = Mark.parse(earlierMark);
+        return mark.offsets.size() == partitions.size()
+                && IntStream.range(0, partitions.size())
+                        .allMatch(index -> mark.offsets.get(index) <= partitions.get(index).offset)
+                && mark.timelinesHash == hashTimelines(mark.offsets);
+    }
+
+    /** Returns whether any write before or after {@code earlierMark} may be lost, or the mark is of another cluster. */
+    public boolean hasForkedSince(String earlierMark) {
+        return !contains(earlierMark) || Mark.parse(earlierMark).timelinesHash != hashTimelines(listOffsets());
+    }
+
+    private List<Long> listOffsets() {
+        return partitions.stream().map(Partition::offset).toList();
+    }
+
+    private long hashTimelines(List<Long> offsets) {
+        ByteWriter ids = new ByteWriter();
+        for (int index = 0; index < partitions.size(); index++) {
+            Timeline.writeId(partitions.get(index).findTimelineId(offsets.get(index)), ids);
+        }
+        return new ByteReader(Hashes.computeSha256(ids.toByteArray())).readLong();
+    }
+}
