@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.PreparedWrite;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
@@ -51,11 +52,14 @@ final class Owner {
         deltaReceiver = new DeltaReceiver(context, state, proposer);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
-        // Tokens of lost writes wait until a command moves the offset into the new timeline, so one is proposed at
-        // once.
-        boolean startsTimeline = Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0;
-        nextDigestNanos = startsTimeline ? nowNanos : nowNanos + DIGEST_INTERVAL_NANOS;
-        digestOffset = startsTimeline ? -1 : state.getOffset();
+        nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
+        digestOffset = state.getOffset();
+        if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
+            // This command precedes all others of the timeline. Tokens of lost writes wait until it moves the offset.
+            UUID timelineId =
+                    new UUID(context.random().nextLong(), context.random().nextLong());
+            proposer.addInternalCommand(entry -> state.writeForkCommand(timelineId, entry), nowNanos);
+        }
     }
 
     void addWrite(PendingWrite write) {

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The log entries that a backup records after a partition's checkpoint. A chunk is a {@code u8} version and, for each
@@ -37,25 +38,45 @@ public final class BackupEntries {
         return List.copyOf(chunks);
     }
 
-    /** Applies those commands of {@code chunk} that belong to the backup and follow {@code checkpointIndex}. */
-    public static void replayChunk(byte[] chunk, long checkpointIndex, PartitionState state) {
-        ByteReader reader = FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries");
-        while (reader.hasRemaining()) {
-            BackupStep completedStep = BackupStep.read(reader);
-            long index = reader.readVarLong();
-            long epoch = reader.readVarLong();
-            byte[] entry = reader.readSizedBytes();
-            if (index > checkpointIndex) {
-                state.applyEntry(epoch, filterCommands(new ByteReader(entry), completedStep), 0, null);
+    /** Applies the recorded entries of one partition to the state of its checkpoint. */
+    public static final class Replay {
+        private final PartitionState state;
+        private final long checkpointIndex;
+
+        /** No write up to this offset is omitted. */
+        private long keptOffset;
+
+        public Replay(PartitionState state, long checkpointIndex) {
+            this.state = state;
+            this.checkpointIndex = checkpointIndex;
+            keptOffset = state.getOffset();
+        }
+
+        /** Applies those commands of {@code chunk} that belong to the backup and follow the checkpoint. */
+        public void replayChunk(byte[] chunk) {
+            ByteReader reader = FormatVersions.readVersion(new ByteReader(chunk), VERSION, "backup entries");
+            while (reader.hasRemaining()) {
+                BackupStep completedStep = BackupStep.read(reader);
+                long index = reader.readVarLong();
+                long epoch = reader.readVarLong();
+                byte[] entry = reader.readSizedBytes();
+                if (index > checkpointIndex) {
+                    state.applyEntry(epoch, filterCommands(new ByteReader(entry), completedStep), 0, null);
+                    keptOffset = completedStep.compareTo(BackupStep.END_WRITES) < 0 ? state.getOffset() : keptOffset;
+                }
             }
         }
-    }
 
-    /** Makes {@code state} refuse decisions until the loss of the writes since {@code lostSinceMillis} is accepted. */
-    public static void markRestored(long lostSinceMillis, PartitionState state) {
-        ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
-        RestoreGuard.writeRestoreCommand(lostSinceMillis, entry);
-        state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
+        /**
+         * Starts the timeline of the new cluster, which refuses decisions until the loss of the writes since {@code
+         * lostSinceMillis} is accepted.
+         */
+        public void markRestored(UUID backupClusterId, long lostSinceMillis) {
+            ByteWriter entry = new ByteWriter().writeLong(state.getLogTime());
+            RestoreGuard.writeRestoreCommand(lostSinceMillis, entry);
+            PartitionLineage.writeForkCommand(CommandType.FORK_CLUSTER, backupClusterId, keptOffset, entry);
+            state.applyEntry(state.getEpoch(), entry.toByteArray(), 0, null);
+        }
     }
 
     /** An omitted command is replaced, so that the others keep the positions that clients were given. */

@@ -36,6 +36,7 @@ record CheckpointMetadata(int partition, int partitionCount) {
         components.restoreGuard().writeCheckpoint(metadata);
         components.inbox().writeCheckpoint(metadata);
         components.inbox().getLossDetector().writeCheckpoint(metadata);
+        components.lineage().writeCheckpoint(metadata);
         List<DeltaQueue> queues = components.outbox().createSnapshot();
         return () -> {
             ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
@@ -75,6 +76,7 @@ record CheckpointMetadata(int partition, int partitionCount) {
         components.inbox().restoreCheckpoint(metadata);
         if (!isReleased) {
             components.inbox().getLossDetector().restoreCheckpoint(metadata);
+            components.lineage().restoreCheckpoint(metadata);
         }
         components.outbox().restoreCheckpoint(metadata);
         metadata.requireEnd();

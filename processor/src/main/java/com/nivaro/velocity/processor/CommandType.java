@@ -64,6 +64,15 @@ enum CommandType {
 
     /** Takes the position of a command that a restore leaves out. The body is empty. */
     OMITTED(42),
+
+    /** The first command after accepted data loss: the new timeline's id, and the {@code var} offset that was kept. */
+    FORK(43),
+
+    /** Follows {@link #RESTORE}: the id of the backup's cluster, and the {@code var} offset before any omitted write. */
+    FORK_CLUSTER(44),
+
+    /** Answers with its position and the partition's timelines. The body is empty. */
+    MARK_HISTORY(45),
     /** The next version of the schema: its {@code var} number and its source. */
     SCHEMA(50),
     /**

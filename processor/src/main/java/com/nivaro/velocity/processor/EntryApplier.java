@@ -162,8 +162,18 @@ final class EntryApplier {
             }
             case BACKFILL -> schemas.applyBackfill(command, new EventAggregator(components.getSchema(), components));
             case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
+            case FORK -> components.lineage().applyFork(command, components.feed());
+            case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
-            case APPEND, DELIVER, SKIP_DELTAS, DUPLICATE, REFUSE, REPEAT_BINDING, REPLAY_ANSWER, OMITTED -> {}
+            case APPEND,
+                    DELIVER,
+                    SKIP_DELTAS,
+                    DUPLICATE,
+                    REFUSE,
+                    REPEAT_BINDING,
+                    REPLAY_ANSWER,
+                    OMITTED,
+                    MARK_HISTORY -> {}
         }
         return null;
     }
@@ -197,6 +207,10 @@ final class EntryApplier {
             case BIND, REPEAT_BINDING -> {
                 components.progress().writePosition(answer);
                 answer.writeBoolean(type == CommandType.BIND);
+            }
+            case MARK_HISTORY -> {
+                components.progress().writePosition(answer);
+                components.lineage().writeOffsets(answer);
             }
             case ACCEPT_RESTORE -> answer.writeVarLong(components.restoreGuard().getLostSinceMillis());
             default -> {}

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 
 /** Numbers the outcomes of each stream from 0 without gaps, so that point lookups suffice to list them in order. */
 final class OutcomeFeed {
@@ -19,6 +20,10 @@ final class OutcomeFeed {
     /** Returns the record key for the next outcome of a stream. */
     byte[] addOutcome(int streamId) {
         return RecordKeys.createFeedKey(streamId, countByStream[streamId]++);
+    }
+
+    List<Long> listCounts() {
+        return Arrays.stream(countByStream).boxed().toList();
     }
 
     void writeCheckpoint(ByteWriter metadata) {

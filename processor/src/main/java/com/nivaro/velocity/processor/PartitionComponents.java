@@ -13,7 +13,8 @@ record PartitionComponents(
         Inbox inbox,
         OutcomeFeed feed,
         KeyStateUpdates stateUpdates,
-        RestoreGuard restoreGuard)
+        RestoreGuard restoreGuard,
+        PartitionLineage lineage)
         implements AutoCloseable {
 
     static PartitionComponents createEmpty(Schema schema, int partition, int partitionCount, long hashSeed) {
@@ -30,7 +31,8 @@ record PartitionComponents(
                 new Inbox(partition, partitionCount, windows),
                 new OutcomeFeed(schema.getStreams().size()),
                 new KeyStateUpdates(),
-                new RestoreGuard());
+                new RestoreGuard(),
+                new PartitionLineage());
     }
 
     Schema getSchema() {

@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -67,7 +68,8 @@ public final class PartitionState implements AutoCloseable {
             case APPEND -> validator.prepareAppend(body);
             case BIND -> validator.prepareBinding(body);
             case DECIDE -> validator.prepareDecision(body);
-            case ACCEPT_RESTORE -> RestoreGuard.ACCEPTANCE;
+            case ACCEPT_RESTORE -> new EmptyWrite(CommandType.ACCEPT_RESTORE);
+            case MARK_HISTORY -> new EmptyWrite(CommandType.MARK_HISTORY);
             default -> throw new MalformedDataException("frame type %s is not a write".formatted(type));
         };
     }
@@ -205,6 +207,11 @@ public final class PartitionState implements AutoCloseable {
      */
     public void writeDigestCommand(ByteWriter entry) {
         components.digest().writeCommand(entry);
+    }
+
+    /** Writes the command that starts a timeline. It must directly follow the last applied command. */
+    public void writeForkCommand(UUID timelineId, ByteWriter entry) {
+        PartitionLineage.writeForkCommand(CommandType.FORK, timelineId, getOffset(), entry);
     }
 
     /** Freezes the changes since the previous checkpoint, which must have completed. */

@@ -107,7 +107,7 @@ final class ReadRequests {
         }
         byte[][] keys = new byte[(int) limit][];
         Arrays.setAll(keys, index -> RecordKeys.createFeedKey(streamId, skipCount + index));
-        return new FeedRead(keys);
+        return new FeedRead(keys, components.lineage(), streamId);
     }
 
     /** Lists the delivered offsets of {@code sources} unless it is null. */
@@ -213,7 +213,7 @@ final class ReadRequests {
         }
     }
 
-    private record FeedRead(byte[][] keys) implements PreparedRead {
+    private record FeedRead(byte[][] keys, PartitionLineage lineage, int streamId) implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return keys;
@@ -236,6 +236,7 @@ final class ReadRequests {
                 pageBytes += value.length;
             }
             answer.writeList(page, OutcomeRecord::writeOutcome);
+            lineage.writeOutcomeCounts(streamId, answer);
         }
     }
 }

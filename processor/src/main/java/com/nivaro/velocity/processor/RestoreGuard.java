@@ -9,19 +9,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Refuses decisions after a restore from backup, until an operator accepts that later outcomes are forgotten. */
 final class RestoreGuard {
-    /** The write that accepts the loss. It depends on no record. */
-    static final PreparedWrite ACCEPTANCE = new PreparedWrite() {
-        @Override
-        public byte[][] getRecordKeys() {
-            return new byte[0][];
-        }
-
-        @Override
-        public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-            SizePrefix.endContent(entry, CommandType.ACCEPT_RESTORE.beginCommand(entry));
-        }
-    };
-
     /** The start of the lost interval of the last restore, or 0 if there was none. */
     private long lostSinceMillis;
 

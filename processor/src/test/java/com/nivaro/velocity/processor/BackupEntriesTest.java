@@ -94,7 +94,7 @@ class BackupEntriesTest {
             partition
                     .entries
                     .listChunks()
-                    .forEach(chunk -> BackupEntries.replayChunk(chunk, 0, partition.restored.getState()));
+                    .forEach(new BackupEntries.Replay(partition.restored.getState(), 0)::replayChunk);
         }
         assertConsistentCut();
         for (Partition partition : partitions) {

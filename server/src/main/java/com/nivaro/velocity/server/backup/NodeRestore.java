@@ -161,8 +161,9 @@ public final class NodeRestore {
         RestoredCheckpoint checkpoint = stored.restoreCheckpoint();
         LogPoint point = checkpoint.point();
         try (PartitionState state = checkpoint.state()) {
-            source.readEntries(catalog, partition, chunk -> BackupEntries.replayChunk(chunk, point.index(), state));
-            BackupEntries.markRestored(catalog.cutTime().toEpochMilli(), state);
+            var replay = new BackupEntries.Replay(state, point.index());
+            source.readEntries(catalog, partition, replay::replayChunk);
+            replay.markRestored(catalog.clusterId(), catalog.cutTime().toEpochMilli());
             // The empty configuration replaces the members of the old cluster by the initial voters of the new one.
             var restoredPoint = new LogPoint(
                     point.index() + 1, Math.max(point.epoch(), state.getEpoch()), LogPoint.EMPTY.configuration());

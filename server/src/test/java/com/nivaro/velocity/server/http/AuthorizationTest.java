@@ -241,6 +241,7 @@ class AuthorizationTest {
             case READ_STREAM_OUTCOME -> Set.of("read", "decide", "stream-admin", "not-admin");
             case READ_ANY_STREAM -> Set.of("read", "stream-admin", "other-stream", "not-admin");
             case READ_ANY_STREAM_OUTCOME -> Set.of("read", "decide", "stream-admin", "other-stream", "not-admin");
+            case WRITE_ANY_STREAM -> Set.of("append", "decide", "stream-admin", "other-stream", "not-admin");
             case ADMINISTER_CLUSTER -> Set.of();
         };
     }

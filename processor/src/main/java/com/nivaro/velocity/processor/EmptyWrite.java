@@ -1,0 +1,17 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.protocol.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A write whose command has no body, and which depends on no record. */
+record EmptyWrite(CommandType type) implements PreparedWrite {
+    @Override
+    public byte[][] getRecordKeys() {
+        return new byte[0][];
+    }
+
+    @Override
+    public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        SizePrefix.endContent(entry, type.beginCommand(entry));
+    }
+}
