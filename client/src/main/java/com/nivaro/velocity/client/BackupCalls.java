@@ -75,7 +75,7 @@ final class BackupCalls {
     static CompletableFuture<Lineage> markHistory(Call call) {
         List<CompletableFuture<Lineage.Partition>> answers = IntStream.range(
                         0, call.cluster().getLayout().getPartitionCount())
-                .mapToObj(partition -> call.submitWrite(
+                .<CompletableFuture<Lineage.Partition>>mapToObj(partition -> call.submitWrite(
                         FrameType.MARK_HISTORY,
                         partition,
                         new ByteWriter(0),

@@ -19,7 +19,6 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** Decisions, key state and outcome lookups. */
 final class DecisionCalls {
@@ -157,11 +156,6 @@ final class DecisionCalls {
                                 outcomeQuery,
                                 current,
                                 outcomeDecoder));
-    }
-
-    static CompletableFuture<OutcomePage> readOutcomes(
-            Call call, String streamName, @Nullable String cursorText, int limit, ReadOptions options) {
-        return FeedCall.readOutcomes(call, streamName, cursorText, limit, options);
     }
 
     static DecisionResult readOwnOutcome(

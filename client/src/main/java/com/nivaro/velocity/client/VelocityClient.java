@@ -149,7 +149,7 @@ public final class VelocityClient implements AutoCloseable {
     /** Returns up to {@code limit} outcomes after {@code cursor}, or from the start if it is null. Never stale. */
     public CompletableFuture<OutcomePage> readOutcomesAsync(
             String stream, @Nullable String cursor, int limit, ReadOptions options) {
-        return startCall(options.timeout(), call -> DecisionCalls.readOutcomes(call, stream, cursor, limit, options));
+        return startCall(options.timeout(), call -> FeedCall.readOutcomes(call, stream, cursor, limit, options));
     }
 
     public OutcomePage readOutcomes(String stream, @Nullable String cursor) {
@@ -208,6 +208,18 @@ public final class VelocityClient implements AutoCloseable {
 
     public Optional<Instant> acceptRestore() {
         return waitFor(this::acceptRestoreAsync);
+    }
+
+    /**
+     * Logs a mark in every partition, after all writes that have been acknowledged. The result tells which earlier marks
+     * have survived a restore or an accepted data loss.
+     */
+    public CompletableFuture<Lineage> markHistoryAsync() {
+        return startCall(null, BackupCalls::markHistory);
+    }
+
+    public Lineage markHistory() {
+        return waitFor(this::markHistoryAsync);
     }
 
     /** Returns the time of the cluster, which does not depend on the clock of this machine. */
