@@ -37,7 +37,7 @@ public final class TokenTarget implements FuzzTarget {
         });
         assertRoundTripOrRefusal(
                 encodeContent(OpaqueText.OUTCOME_CURSOR, input),
-                text -> OutcomeCursor.parse(text, STREAM, Inputs.LAYOUT));
+                text -> OutcomeCursor.parse(text, STREAM, Inputs.LAYOUT.getClusterId()));
     }
 
     private static String encodeContent(OpaqueText format, byte[] content) {
