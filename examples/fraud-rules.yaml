@@ -40,8 +40,6 @@ streams:
       authorize:
         target: append
         require:
-          # A charge that is dated before today would not count against today's limit.
-          - {condition: "event.time / 86400000 >= now / 86400000", reason: dated_before_today}
           - {condition: "aggregates.approved_spend_today + event.amount <= state.daily_limit", reason: daily_limit_exceeded}
         on_decline: {declined: "true"}                 # the charge is kept, and counts in declines_10m
       set_daily_limit:

@@ -7,6 +7,8 @@ import com.nivaro.velocity.client.TokenTarget;
 import com.nivaro.velocity.processor.CheckpointMetadataTarget;
 import com.nivaro.velocity.processor.SchemaChangeTarget;
 import com.nivaro.velocity.processor.WindowChunkTarget;
+import com.nivaro.velocity.processor.schema.CompiledSchemaTarget;
+import com.nivaro.velocity.processor.schema.SchemaTextTarget;
 import com.nivaro.velocity.server.metadata.MetadataTarget;
 import com.nivaro.velocity.server.network.HelloTarget;
 import com.nivaro.velocity.simulator.cluster.ClientRequestTarget;
@@ -29,12 +31,14 @@ public final class FuzzTargets {
             "CheckpointMetadata",
             "CheckpointTransfer",
             "ClientRequest",
+            "CompiledSchema",
             "Hello",
             "Manifest",
             "Metadata",
             "PeerFrame",
             "Response",
             "SchemaChange",
+            "SchemaText",
             "Token",
             "WalRecovery",
             "WindowChunk");
@@ -72,12 +76,14 @@ public final class FuzzTargets {
             case "CheckpointMetadata" -> new CheckpointMetadataTarget();
             case "CheckpointTransfer" -> new CheckpointTransferTarget(directory);
             case "ClientRequest" -> new ClientRequestTarget();
+            case "CompiledSchema" -> new CompiledSchemaTarget();
             case "Hello" -> new HelloTarget(directory);
             case "Manifest" -> new ManifestTarget(directory);
             case "Metadata" -> new MetadataTarget();
             case "PeerFrame" -> new PeerFrameTarget();
             case "Response" -> new ResponseTarget();
             case "SchemaChange" -> new SchemaChangeTarget();
+            case "SchemaText" -> new SchemaTextTarget();
             case "Token" -> new TokenTarget();
             case "WalRecovery" -> new WalRecoveryTarget(directory);
             case "WindowChunk" -> new WindowChunkTarget();

@@ -41,7 +41,7 @@ record YamlValue(SchemaDocument document, String name, int line, Node node) {
             Node root = new Compose(LoadSettings.builder().build())
                     .composeString(yamlText)
                     .orElseThrow(() -> new SchemaException(sourceName, 1, "the schema is empty"));
-            checkNodeProperties(yamlText, document);
+            checkTags(yamlText, document);
             return new YamlValue(document, "schema", getLine(root.getStartMark()), root);
         } catch (MarkedYamlEngineException exception) {
             throw new SchemaException(
@@ -176,8 +176,8 @@ record YamlValue(SchemaDocument document, String name, int line, Node node) {
         return hash.getAsLong();
     }
 
-    /** YAML removes a tag or an anchor from the start of an unquoted value, so {@code ! a} would mean {@code a}. */
-    private static void checkNodeProperties(String yamlText, SchemaDocument document) {
+    /** YAML removes a tag from the start of an unquoted value, so {@code ! a} would mean {@code a}. */
+    private static void checkTags(String yamlText, SchemaDocument document) {
         for (Event event : new Parse(LoadSettings.builder().build()).parseString(yamlText)) {
             Optional<String> tag = switch (event) {
                 case ScalarEvent scalar -> scalar.getTag();
@@ -188,13 +188,6 @@ record YamlValue(SchemaDocument document, String name, int line, Node node) {
                 document.reportDefect(
                         getLine(event.getStartMark()),
                         "YAML reads an unquoted ! as a tag and removes it; put the whole expression in double quotes");
-            } else if (event instanceof ScalarEvent scalar
-                    && scalar.getAnchor()
-                            .filter(anchor -> anchor.getValue().startsWith("&"))
-                            .isPresent()) {
-                document.reportDefect(
-                        getLine(event.getStartMark()),
-                        "YAML reads an unquoted && as an anchor and removes it; put the whole expression in double quotes");
             }
         }
     }
