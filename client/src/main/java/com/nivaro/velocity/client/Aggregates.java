@@ -96,7 +96,11 @@ public final class Aggregates {
     public @Nullable Object getValue(String name) {
         int index = names.indexOf(name);
         if (index < 0) {
-            throw new IllegalArgumentException("unknown aggregate '%s'; the key has %s".formatted(name, names));
+            throw new IllegalArgumentException(
+                    names.isEmpty()
+                            ? "the answer has no aggregates, so none is named '%s'; see AppendResult.hasAggregates"
+                                    .formatted(name)
+                            : "unknown aggregate '%s'; the key has %s".formatted(name, names));
         }
         return values[index];
     }
@@ -129,6 +133,11 @@ public final class Aggregates {
     /** Returns {@code first} or {@code last} of a string field, or null if its window is empty. */
     public @Nullable String getString(String name) {
         return getValue(name, String.class);
+    }
+
+    /** Returns {@link #toMap}. It is the property through which Jackson and other bean serializers find the values. */
+    public Map<String, @Nullable Object> getValues() {
+        return toMap();
     }
 
     public Map<String, @Nullable Object> toMap() {

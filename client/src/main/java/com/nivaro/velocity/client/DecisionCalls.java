@@ -52,18 +52,11 @@ final class DecisionCalls {
         FieldCodec parameters = stream.getParameters(decisionIndex);
         parameters.writeValues(body, parameters.resolveValues(request.getParameters()));
         EventCalls.requireSize(body, "decision request");
-        return () -> call.submitWrite(
-                        FrameType.BIND,
-                        bindingPartition,
-                        body,
-                        (answer, partition, nodeId) -> Position.read(answer, partition))
-                .thenCompose(bound ->
-                        call.submitWrite(FrameType.DECIDE, keyPartition, body, (answer, partition, nodeId) -> {
-                            DecisionResult result =
-                                    readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
-                            cluster.recordWrite(result.position());
-                            return result;
-                        }));
+        return () -> call.submitDecision(bindingPartition, keyPartition, body, (answer, partition, nodeId) -> {
+            DecisionResult result = readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
+            cluster.recordWrite(result.position());
+            return result;
+        });
     }
 
     /** Writes the decision of an append and its parameters. */

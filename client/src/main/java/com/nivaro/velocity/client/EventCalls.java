@@ -75,7 +75,7 @@ final class EventCalls {
                 });
         return include.isEmpty()
                 ? appended
-                : appended.thenCompose(result -> readIncluded(call, stream, event, include, result));
+                : appended.thenCompose(result -> IncludedKeys.readKeys(call, stream, event, options, result));
     }
 
     static CompletableFuture<ReadResult> readAggregates(
@@ -148,42 +148,6 @@ final class EventCalls {
                     "the %s has %d bytes, above the limit of %d"
                             .formatted(description, body.getSize(), Limits.MAX_EVENT_BYTES));
         }
-    }
-
-    /** The event is durable by now, so a read that fails only makes its key missing. */
-    private static CompletableFuture<AppendResult> readIncluded(
-            Call call, StreamCodec stream, Event event, List<String> keyNames, AppendResult result) {
-        ReadOptions options = ReadOptions.DEFAULTS
-                .withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS)
-                .withMinPosition(result.getToken());
-        Map<String, CompletableFuture<ReadResult>> reads = new LinkedHashMap<>();
-        for (String keyName : keyNames) {
-            String keyValue = stream.findKeyValue(stream.getKeyIndex(keyName), event);
-            if (keyValue != null && !reads.containsKey(keyName)) {
-                reads.put(keyName, readAggregates(call, stream, keyName, keyValue, options));
-            }
-        }
-        return Futures.whenAllDone(reads.values(), () -> {
-            Map<String, ReadResult> included = new LinkedHashMap<>();
-            reads.forEach((keyName, read) -> {
-                if (!read.isCompletedExceptionally()) {
-                    included.put(keyName, read.join());
-                }
-            });
-            List<String> missing = keyNames.stream()
-                    .distinct()
-                    .filter(keyName -> !included.containsKey(keyName))
-                    .toList();
-            return new AppendResult(
-                    result.aggregates(),
-                    result.asOf(),
-                    result.position(),
-                    result.originalPosition(),
-                    Collections.unmodifiableMap(included),
-                    missing,
-                    result.decision(),
-                    result.clusterId());
-        });
     }
 
     private static Map<Integer, Long> readSources(ByteReader answer) {

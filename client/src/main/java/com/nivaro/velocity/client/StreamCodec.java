@@ -113,17 +113,20 @@ final class StreamCodec {
         }
     }
 
-    /** Returns an event's value of a key, or null if it does not set all of the key's fields. */
+    /** Returns an event's value of a key, or null if a field of the key has neither a value nor a default. */
     @Nullable
     String findKeyValue(int keyIndex, Event event) {
-        List<String> names = getKeyFieldNames(keyIndex);
-        String[] values = new String[names.size()];
+        SchemaDescriptor.Stream descriptor = current.descriptor;
+        List<Integer> fieldIds = descriptor.keys().get(keyIndex).fieldIds();
+        String[] values = new String[fieldIds.size()];
         for (int index = 0; index < values.length; index++) {
-            FieldValue value = FieldValue.find(event.getFields(), names.get(index));
-            if (value == null) {
+            SchemaDescriptor.Field field = descriptor.fields().get(fieldIds.get(index));
+            FieldValue value = FieldValue.find(event.getFields(), field.name());
+            String text = value == null ? field.defaultText() : value.text();
+            if (text == null) {
                 return null;
             }
-            values[index] = value.text();
+            values[index] = text;
         }
         return values.length == 1 ? values[0] : CompositeKeys.joinValues(values);
     }
