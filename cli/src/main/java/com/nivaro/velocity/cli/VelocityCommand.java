@@ -83,6 +83,13 @@ public final class VelocityCommand {
     }
 
     private static int executeCommand(ParseResult parseResult) {
+        // The JVM replaces the bytes that it cannot decode, which would merge distinct keys.
+        if (parseResult.originalArgs().stream().anyMatch(argument -> argument.contains("\ufffd"))) {
+            throw new ParameterException(
+                    parseResult.commandSpec().commandLine(),
+                    "an argument is not valid %s; convert it, or set LC_ALL to an installed locale with its encoding"
+                            .formatted(System.getProperty("native.encoding")));
+        }
         int exitCode = new CommandLine.RunLast().execute(parseResult);
         try {
             StandardOutput.requireWritten("the command has run, but its output is lost");

@@ -8,16 +8,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
+import com.nivaro.velocity.testkit.os.Programs;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.jar.Attributes;
+import java.util.jar.JarOutputStream;
+import java.util.jar.Manifest;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
@@ -149,6 +157,58 @@ final class ImportCommandTest {
                         .getError())
                 .contains("after line 2", "unclosed quote", "1 applied");
         assertThat(importText("{" + " ".repeat(1 << 20), UTF_8, "").getError()).contains("line 1 exceeds the limit");
+    }
+
+    @Test
+    void refusesArgumentsThatWouldBeStoredWrongly() {
+        Path cluster = directory.resolve("cluster");
+        String append = "append transactions --id a1 card=1 ";
+        assertThat(runCommand(append + "merchant=m amount=1 --time 1793611800", cluster)
+                        .getError())
+                .contains("--time-unit s");
+        assertThat(runCommand(append + "merchant=m amount=1 amount=2", cluster).getError())
+                .contains("'amount' twice");
+        assertThat(runCommand(append + "merchant=m\r amount=1", cluster).getError())
+                .contains("line break");
+        assertThat(runCommand(append + "merchant=Caf\ufffd amount=1", cluster).getError())
+                .contains("LC_ALL");
+        assertThat(runCommand("get transactions merchant null", cluster).getError())
+                .contains("--verbatim");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"LC_ALL=C", "-u LC_ALL -u LC_CTYPE -u LANG", "LC_ALL=xx_XX.UTF-8"})
+    void launcherKeepsArgumentsAndOutputUnderAnAsciiLocale(String environment, @TempDir Path home) throws IOException {
+        // A distribution whose only jar refers to the classes under test.
+        Manifest manifest = new Manifest();
+        manifest.getMainAttributes().put(Attributes.Name.MANIFEST_VERSION, "1.0");
+        manifest.getMainAttributes()
+                .put(
+                        Attributes.Name.CLASS_PATH,
+                        Stream.of(System.getProperty("java.class.path").split(":"))
+                                .map(entry -> Path.of(entry).toUri().toString())
+                                .collect(Collectors.joining(" ")));
+        new JarOutputStream(
+                        Files.newOutputStream(
+                                Files.createDirectory(home.resolve("lib")).resolve("all.jar")),
+                        manifest)
+                .close();
+        String script = """
+                cd "$1" && cp -r --parents bin/velocity bin/find-jdk config "$2"
+                velocity="env $3 $2/bin/velocity"
+                $velocity append --directory "$4" transactions --id "$2" card=1 merchant=$'S\\xc3\\xbcd' amount=1 >/dev/null
+                $velocity get --directory "$4" transactions card 1 --event-id "$2" --json
+                """;
+        assertThat(Programs.runProgram(
+                        "bash",
+                        "-c",
+                        script,
+                        "bash",
+                        EXAMPLES.getParent().toString(),
+                        home.toString(),
+                        environment,
+                        directory.resolve("cluster").toString()))
+                .contains("\"merchant\":\"Süd\"");
     }
 
     private static void assertRejections(CommandResult result, int appliedCount, String... expectedPrefixes) {

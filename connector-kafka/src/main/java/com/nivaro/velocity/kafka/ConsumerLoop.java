@@ -1,16 +1,13 @@
 package com.nivaro.velocity.kafka;
 
-import com.nivaro.velocity.client.AppendResult;
-import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.IngestCounts;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
@@ -36,7 +33,8 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
 
     private final Consumer<byte[], byte[]> consumer;
     private final DeadLetterWriter deadLetters;
-    private final RecordMapping mapping;
+    private final RejectionLog rejections;
+    private final RecordConverter converter;
     private final Duration drainTimeout;
     private final ConnectorLog log;
     private final AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline;
@@ -50,40 +48,45 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
             Consumer<byte[], byte[]> consumer,
             DeadLetterWriter deadLetters,
             RecordMapping mapping,
-            Function<Event, CompletableFuture<AppendResult>> appender,
+            Destination destination,
             Duration drainTimeout,
             ConnectorLog log) {
         this.consumer = consumer;
         this.deadLetters = deadLetters;
-        this.mapping = mapping;
         this.drainTimeout = drainTimeout;
         this.log = log;
-        pipeline = new AppendPipeline<>(appender, deadLetters::sendRecord, log::writeLine);
+        rejections = new RejectionLog(log);
+        pipeline = new AppendPipeline<>(destination::appendEvent, this::rejectRecord, log::writeLine);
+        converter = new RecordConverter(mapping, destination, pipeline, log);
     }
 
     /** Keeps polling while the pipeline is full, with every partition paused, so that an outage causes no rebalance. */
     void pollRecords() {
         pipeline.processOutcomes();
-        if (pipeline.isFull()) {
+        converter.convertBatches();
+        rejections.endIntervalIfDue();
+        if (isFull()) {
             consumer.pause(consumer.assignment());
         } else {
             consumer.resume(consumer.paused());
         }
         ConsumerRecords<byte[], byte[]> records = pollConsumer();
-        for (ConsumerRecord<byte[], byte[]> record : records) {
-            pipeline.addInput(record, DeadLetterWriter.getByteCount(record), () -> mapping.createEvent(record));
-        }
+        converter.addBatch(records);
+        converter.convertBatches();
         offsets.addBatch(records.count(), records.nextOffsets());
         if (System.nanoTime() - nextCommitNanos >= 0) {
             commitInBackground();
         }
         status = new ConnectorStatus(
-                pipeline.getCounts(), pipeline.getPendingCount(), pipeline.getRetryCount(), status.assignment());
+                pipeline.getCounts(),
+                getPendingCount(),
+                pipeline.getRetryCount() + converter.getRetryCount(),
+                status.assignment());
     }
 
     /** Returns whether every record of the assigned partitions has a definite outcome. */
     boolean isAtEnd() {
-        return pipeline.getPendingCount() == 0
+        return getPendingCount() == 0
                 && !status.assignment().isEmpty()
                 && status.assignment().stream()
                         .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
@@ -97,8 +100,9 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     IngestCounts drainAndCommit() {
         long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
         do {
+            converter.convertBatches();
             pipeline.waitForOutcomes();
-        } while (pipeline.getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0);
+        } while (getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0);
         try {
             consumer.commitSync(prepareCommit(), COMMIT_TIMEOUT);
         } catch (CommitFailedException | RebalanceInProgressException | RetriableException exception) {
@@ -110,11 +114,13 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     /** Keeps the revocation that closing the consumer causes from waiting a second time, or after a failure. */
     void prepareClose() {
         isClosing = true;
+        rejections.endInterval();
+        converter.logUnseenSources();
     }
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        if (pipeline.isFull()) {
+        if (isFull()) {
             consumer.pause(partitions);
         }
         status = new ConnectorStatus(
@@ -143,9 +149,22 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         status = new ConnectorStatus(status.counts(), status.pendingCount(), status.retryCount(), remaining);
     }
 
+    private boolean isFull() {
+        return pipeline.isFull() || converter.isFull();
+    }
+
+    private int getPendingCount() {
+        return pipeline.getPendingCount() + converter.getPendingCount();
+    }
+
+    private void rejectRecord(ConsumerRecord<byte[], byte[]> record, VelocityException cause) {
+        deadLetters.sendRecord(record, cause);
+        rejections.logRejection(record, cause);
+    }
+
     private ConsumerRecords<byte[], byte[]> pollConsumer() {
         try {
-            return consumer.poll(pipeline.getPendingCount() > 0 ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
+            return consumer.poll(getPendingCount() > 0 ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
         } catch (NoOffsetForPartitionException newGroup) {
             consumer.seekToBeginning(newGroup.partitions());
         } catch (OffsetOutOfRangeException missing) {

@@ -1,17 +1,14 @@
 package com.nivaro.velocity.kafka;
 
-import com.nivaro.velocity.client.AppendResult;
-import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.IngestCounts;
 import io.prometheus.metrics.exporter.httpserver.HTTPServer;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
@@ -26,14 +23,13 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
     private static final int CONNECT_TIMEOUT_MILLIS = 20_000;
 
     /** Runs on the calling thread until {@code isStopRequested}, and returns after the last offset commit. */
-    public IngestCounts runConnector(
-            Function<Event, CompletableFuture<AppendResult>> appender, BooleanSupplier isStopRequested)
+    public IngestCounts runConnector(VelocityClient client, BooleanSupplier isStopRequested)
             throws IOException, InterruptedException {
         try {
             Admin admin = Admin.create(options.createClientConfig());
             try {
                 requireTopics(admin);
-                return consumeRecords(admin, appender, isStopRequested);
+                return consumeRecords(admin, new Destination.Stream(client, mapping.getStreamName()), isStopRequested);
             } finally {
                 admin.close(Duration.ZERO);
             }
@@ -42,8 +38,7 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
         }
     }
 
-    private IngestCounts consumeRecords(
-            Admin admin, Function<Event, CompletableFuture<AppendResult>> appender, BooleanSupplier isStopRequested)
+    private IngestCounts consumeRecords(Admin admin, Destination destination, BooleanSupplier isStopRequested)
             throws IOException {
         try (KafkaProducer<byte[], byte[]> producer = new KafkaProducer<>(options.createProducerConfig());
                 KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(options.createConsumerConfig())) {
@@ -51,7 +46,7 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
                     consumer,
                     new DeadLetterWriter(producer, options.deadLetterTopic()),
                     mapping,
-                    appender,
+                    destination,
                     DRAIN_TIMEOUT,
                     log);
             InetSocketAddress metricsAddress = options.metricsAddress();

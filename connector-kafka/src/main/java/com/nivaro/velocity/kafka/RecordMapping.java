@@ -1,43 +1,83 @@
 package com.nivaro.velocity.kafka;
 
+import static com.nivaro.velocity.ingest.EventFormat.TIME_COLUMN;
 import static com.nivaro.velocity.ingest.EventFormat.createInputError;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.JsonMapping;
-import java.nio.ByteBuffer;
-import java.nio.charset.CharacterCodingException;
+import com.nivaro.velocity.ingest.SourcePath;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.input.StrictText;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** Converts a Kafka record to an event. The result depends only on the record, so a redelivery is a duplicate. */
+/**
+ * Converts a Kafka record to an event. The result depends only on the record and the schema, so a redelivery is a
+ * duplicate. Confined to one thread.
+ */
 public final class RecordMapping {
     private static final String NO_SOURCE = "none";
+    private static final String TIMESTAMP_SOURCE = "timestamp";
 
     private final EventFormat format;
-    private final JsonMapping valueMapping = new JsonMapping(true);
-    private final JsonMapping keyMapping = new JsonMapping(true);
+    private final Map<String, String> sources;
+    private final JsonMapping valueMapping;
+    private final JsonMapping keyMapping;
     private final List<TextSource> textSources = new ArrayList<>();
-    private final boolean usesRecordTimestamp;
+    private final BitSet seenTextColumns = new BitSet();
+    private final SourcePath timeSource;
 
     private record TextSource(int column, Function<ConsumerRecord<byte[], byte[]>, @Nullable String> reader) {}
 
     /** {@code sources} has the source of each column that is not the value's member of the same name. */
     public RecordMapping(EventFormat format, Map<String, String> sources) {
         this.format = format;
+        this.sources = sources;
+        valueMapping = new JsonMapping(format, true);
+        keyMapping = new JsonMapping(format, true);
         sources.keySet().forEach(name -> format.getColumn("--map", name));
-        List<String> columnNames = format.getColumnNames();
-        for (int column = 0; column < columnNames.size(); column++) {
-            addSource(column, sources.getOrDefault(columnNames.get(column), "value." + columnNames.get(column)));
+        for (int column = 0; column < format.getColumnNames().size(); column++) {
+            addSource(column, getSource(format.getColumnNames().get(column)).path());
         }
-        usesRecordTimestamp = !NO_SOURCE.equals(sources.get("time"));
+        timeSource = getSource("time");
+    }
+
+    /** Returns the mapping for {@code schema}, which is this one if that is not newer. */
+    RecordMapping withSchema(SchemaDescriptor schema) {
+        EventFormat newest = format.withSchema(schema);
+        return newest.equals(format) ? this : new RecordMapping(newest, sources);
+    }
+
+    String getStreamName() {
+        return format.getStreamName();
+    }
+
+    String describeSchema() {
+        return format.describeSchema();
+    }
+
+    /** Returns the sources that {@code --map} names and that no record has had so far. */
+    List<String> listUnseenSources() {
+        return sources.keySet().stream()
+                .filter(name -> getSource(name).isExpected())
+                .filter(name -> {
+                    int column = format.getColumn("--map", name);
+                    return !(valueMapping.hasSeenMember(column)
+                            || keyMapping.hasSeenMember(column)
+                            || seenTextColumns.get(column));
+                })
+                .map(sources::get)
+                .toList();
     }
 
     /** Throws {@code VelocityException} if the record is invalid. */
@@ -47,8 +87,28 @@ public final class RecordMapping {
         readJson("key", record.key(), keyMapping, row);
         for (TextSource source : textSources) {
             row[source.column()] = source.reader().apply(record);
+            if (row[source.column()] != null) {
+                seenTextColumns.set(source.column());
+            }
         }
-        return format.createEvent(row, usesRecordTimestamp ? record.timestamp() : EventFormat.NO_TIME);
+        timeSource.requireTime(row[TIME_COLUMN]);
+        @Nullable Object[] values = format.parseRow(row, false);
+        if (values[TIME_COLUMN] == null
+                && record.timestamp() >= 0
+                && !timeSource.path().equals(NO_SOURCE)) {
+            values[TIME_COLUMN] = record.timestamp();
+        }
+        return format.createEvent(values);
+    }
+
+    private SourcePath getSource(String name) {
+        String source = sources.get(name);
+        if (source == null) {
+            return new SourcePath("value." + name, false);
+        }
+        return source.equals(NO_SOURCE) || source.equals(TIMESTAMP_SOURCE)
+                ? new SourcePath(source, false)
+                : SourcePath.parse(source);
     }
 
     private void addSource(int column, String source) {
@@ -57,27 +117,47 @@ public final class RecordMapping {
             valueMapping.addMember(path, column);
         } else if (source.startsWith("key.")) {
             keyMapping.addMember(path, column);
-        } else if (source.startsWith("header.")) {
-            textSources.add(new TextSource(column, record -> {
-                Header header = record.headers().lastHeader(path);
-                return header == null ? null : decodeText(source, header.value());
-            }));
-        } else if (source.equals("key")) {
-            textSources.add(new TextSource(column, record -> decodeText(source, record.key())));
-        } else if (source.equals("timestamp")) {
+        } else if (source.matches("(key|header\\..+)(:int|:text)?")) {
+            addBytesSource(column, source);
+        } else if (source.equals(TIMESTAMP_SOURCE)) {
             // An absent time is the record's timestamp. Other columns get ISO 8601, which no --time-unit changes.
-            if (column != EventFormat.TIME_COLUMN) {
+            if (column != TIME_COLUMN) {
                 textSources.add(new TextSource(
                         column,
                         record -> record.timestamp() < 0
                                 ? null
                                 : Instant.ofEpochMilli(record.timestamp()).toString()));
             }
-        } else if (!source.equals(NO_SOURCE) || format.isRequired(column)) {
+        } else if (!source.equals(NO_SOURCE) || format.getField(column).required()) {
             throw new IllegalArgumentException(
                     "--map %s=%s: expected value.PATH, key, key.PATH, header.NAME, timestamp, or none for an optional field"
                             .formatted(format.getColumnNames().get(column), source));
         }
+    }
+
+    private void addBytesSource(int column, String source) {
+        String name = source.replaceFirst(":(int|text)$", "");
+        BiFunction<String, byte[], String> decoder = switch (source.substring(name.length())) {
+            case ":int" -> RecordBytes::decodeInteger;
+            case ":text" -> StrictText::decodeUtf8;
+            default -> RecordBytes::decodeString;
+        };
+        String headerName = name.substring(name.indexOf('.') + 1);
+        textSources.add(new TextSource(column, record -> {
+            byte[] bytes = name.equals("key") ? record.key() : findHeader(record, headerName);
+            return bytes == null ? null : decoder.apply(name, bytes);
+        }));
+    }
+
+    private static byte @Nullable [] findHeader(ConsumerRecord<byte[], byte[]> record, String name) {
+        byte[] value = null;
+        for (Header header : record.headers().headers(name)) {
+            if (value != null && !Arrays.equals(value, header.value())) {
+                throw createInputError("header.%s occurs twice, with different values".formatted(name));
+            }
+            value = header.value();
+        }
+        return value;
     }
 
     private static void readJson(String source, byte @Nullable [] json, JsonMapping mapping, @Nullable String[] row) {
@@ -87,16 +167,6 @@ public final class RecordMapping {
         if (json == null) {
             throw createInputError("the record has no " + source);
         }
-        mapping.readRow(json, row);
-    }
-
-    private static @Nullable String decodeText(String source, byte @Nullable [] bytes) {
-        try {
-            return bytes == null
-                    ? null
-                    : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
-        } catch (CharacterCodingException _) {
-            throw createInputError(source + " is not valid UTF-8");
-        }
+        mapping.readRow(source, json, RecordBytes.findJsonOffset(source, json), row);
     }
 }

@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.EventFormat;
-import com.nivaro.velocity.ingest.TimeFormat;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,13 +32,8 @@ import org.junit.jupiter.api.Test;
 final class ConsumerLoopTest {
     private static final TopicPartition PARTITION = new TopicPartition("charges", 0);
     private static final AppendResult APPLIED = new AppendResult(null, 0, null, null, Map.of(), List.of(), null, null);
-    private static final String VALID = "{\"id\": 1}";
-    private static final EventFormat FORMAT = new EventFormat(
-            new SchemaDescriptor(
-                    1, List.of(new SchemaDescriptor.Stream("s", List.of(), List.of(), List.of(), List.of()))),
-            "s",
-            new TimeFormat(null, null),
-            null);
+    private static final String VALID = "{\"id\": 1, \"card\": 2}";
+    private static final EventFormat FORMAT = RecordMappingTest.createFormat();
 
     private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
     private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest") {
@@ -49,14 +46,24 @@ final class ConsumerLoopTest {
     private final MockProducer<byte[], byte[]> producer =
             new MockProducer<>(false, null, new ByteArraySerializer(), new ByteArraySerializer());
     private final List<CompletableFuture<AppendResult>> appends = new ArrayList<>();
+    private CompletableFuture<SchemaDescriptor> schema =
+            CompletableFuture.completedFuture(RecordMappingTest.createSchema(1));
     private final List<String> logLines = new ArrayList<>();
     private final ConsumerLoop loop = new ConsumerLoop(
             consumer,
             new DeadLetterWriter(producer, "dead"),
             new RecordMapping(FORMAT, Map.of()),
-            _ -> {
-                appends.add(new CompletableFuture<>());
-                return appends.getLast();
+            new Destination() {
+                @Override
+                public CompletableFuture<AppendResult> appendEvent(Event event) {
+                    appends.add(new CompletableFuture<>());
+                    return appends.getLast();
+                }
+
+                @Override
+                public CompletableFuture<SchemaDescriptor> refreshSchema() {
+                    return schema;
+                }
             },
             Duration.ZERO,
             logLines::add);
@@ -123,6 +130,39 @@ final class ConsumerLoopTest {
         loop.pollRecords();
         assertThat(logLines.getLast()).contains("{charges-0=1}", "records may be lost");
         assertThat(consumer.position(PARTITION)).isEqualTo(5);
+    }
+
+    @Test
+    void convertsARecordOnlyUnderASchemaThatWasConfirmedAfterItsPoll() {
+        schema = new CompletableFuture<>();
+        pollRecord("{\"id\": 1, \"card\": 2, \"fee\": \"high\"}");
+        loop.drainAndCommit();
+        assertThat(appends).isEmpty();
+        assertThat(committedOffsets).isEmpty();
+        schema.complete(RecordMappingTest.createSchema(
+                2, new SchemaDescriptor.Field("fee", SchemaDescriptor.FieldType.INT, false, false)));
+        loop.pollRecords();
+        Thread.ofVirtual().start(() -> {
+            while (!producer.completeNext()) {
+                Thread.onSpinWait();
+            }
+        });
+        loop.drainAndCommit();
+        assertThat(logLines)
+                .anyMatch(line -> line.startsWith("schema version 2"))
+                .anyMatch(line -> line.startsWith("rejected offset 0 of charges-0: invalid_input: fee must be"));
+    }
+
+    @Test
+    void stopsWithoutDeadLetterOrCommitWhenTheStreamRequiresADecision() {
+        pollRecord(VALID);
+        appends.getFirst()
+                .completeExceptionally(new VelocityException(
+                        ErrorCode.INVALID_INPUT,
+                        "decision must be authorize: it is the required_decision of stream s"));
+        assertThatThrownBy(loop::drainAndCommit).hasMessageContaining("--decision");
+        assertThat(producer.history()).isEmpty();
+        assertThat(committedOffsets).isEmpty();
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,10 @@ public final class AppendPipeline<T> {
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
     private static final long RETRY_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+    /** How the client and the nodes refuse the decision that every input shares, or its parameters, which none has. */
+    private static final Pattern DECISION_MISMATCH =
+            Pattern.compile("decision must be |decision \\S+ does not have target|parameter \\S+ is required");
 
     private final Function<Event, CompletableFuture<AppendResult>> appender;
     private final BiConsumer<T, VelocityException> rejectionHandler;
@@ -137,6 +142,15 @@ public final class AppendPipeline<T> {
         ErrorCode code = failure.getCode();
         if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && code != ErrorCode.IDENTITY_CONFLICT) {
             throw failure;
+        }
+        if (code == ErrorCode.INVALID_INPUT
+                && DECISION_MISMATCH
+                        .matcher(String.valueOf(failure.getMessage()))
+                        .lookingAt()) {
+            throw new VelocityException(
+                    code,
+                    failure.getMessage()
+                            + "; this concerns every event, so correct --decision or the schema, and run the command again");
         }
         // Only a conflict proves that an earlier attempt was not applied (docs/guarantees.md).
         rejectionHandler.accept(

@@ -4,34 +4,57 @@ import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
+import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts a row of text values to an event of one stream. A row has the columns {@code id} and {@code time}, followed
- * by the fields that an append can set; null means absent.
+ * Converts a row of text values to an event of one stream, under one version of the schema. A row has the columns
+ * {@code id} and {@code time}, followed by the fields that an append can set; null means absent.
  *
  * <p>No error contains a value, because a shifted column can put a sensitive value anywhere.
  */
 public final class EventFormat {
     public static final int ID_COLUMN = 0;
     public static final int TIME_COLUMN = 1;
-    public static final long NO_TIME = -1;
 
     private static final int FIRST_FIELD_COLUMN = 2;
-    private static final Pattern FORMATTED_NUMBER = Pattern.compile(".*[0-9][.,' \\u00a0\\u202f][0-9].*");
 
-    private final String streamName;
-    private final Field[] fields;
+    private final long schemaVersion;
+    private final SchemaDescriptor.Stream stream;
+    private final Field[] columns;
+    private final boolean[] isKey;
     private final List<String> columnNames;
-    private final TimeFormat timeFormat;
+    private final ValueFormat valueFormat;
     private final @Nullable String decision;
 
     /** {@code decision} guards every event, unless it is null. */
-    public EventFormat(SchemaDescriptor schema, String streamName, TimeFormat timeFormat, @Nullable String decision) {
+    public EventFormat(SchemaDescriptor schema, String streamName, ValueFormat valueFormat, @Nullable String decision) {
+        this.valueFormat = valueFormat;
+        this.decision = decision;
+        schemaVersion = schema.version();
+        stream = getStream(schema, streamName);
+        columns = Stream.concat(
+                        Stream.of(
+                                new Field("id", FieldType.STRING, true, false),
+                                new Field("time", FieldType.TIMESTAMP, false, false)),
+                        stream.fields().stream().filter(field -> !field.mutable()))
+                .toArray(Field[]::new);
+        columnNames = Stream.of(columns).map(Field::name).toList();
+        isKey = new boolean[columns.length];
+        for (int column = 0; column < columns.length; column++) {
+            isKey[column] = column == ID_COLUMN || isKeyField(stream, columns[column]);
+        }
+        for (String name : valueFormat.integers().decimalsByName().keySet()) {
+            if (columns[getColumn("--decimals", name)].type() != FieldType.INT) {
+                throw new IllegalArgumentException("--decimals names '%s', whose type is not int".formatted(name));
+            }
+        }
+    }
+
+    public static SchemaDescriptor.Stream getStream(SchemaDescriptor schema, String streamName) {
         List<String> streamNames =
                 schema.streams().stream().map(SchemaDescriptor.Stream::name).toList();
         if (!streamNames.contains(streamName)) {
@@ -39,14 +62,12 @@ public final class EventFormat {
                     ErrorCode.UNKNOWN_STREAM,
                     "unknown stream '%s'; the schema has %s".formatted(streamName, streamNames));
         }
-        this.streamName = streamName;
-        this.timeFormat = timeFormat;
-        this.decision = decision;
-        fields = schema.streams().get(streamNames.indexOf(streamName)).fields().stream()
-                .filter(field -> !field.mutable())
-                .toArray(Field[]::new);
-        columnNames = Stream.concat(Stream.of("id", "time"), Stream.of(fields).map(Field::name))
-                .toList();
+        return schema.streams().get(streamNames.indexOf(streamName));
+    }
+
+    public static boolean isKeyField(SchemaDescriptor.Stream stream, Field field) {
+        return stream.keys().stream()
+                .anyMatch(key -> key.fieldIds().contains(stream.fields().indexOf(field)));
     }
 
     /** Returns the error that rejects one row or record. */
@@ -54,8 +75,17 @@ public final class EventFormat {
         return new VelocityException(ErrorCode.INVALID_INPUT, message);
     }
 
+    /** Returns the format for {@code schema}, which is this one if that is not newer. */
+    public EventFormat withSchema(SchemaDescriptor schema) {
+        return schema.version() <= schemaVersion ? this : new EventFormat(schema, stream.name(), valueFormat, decision);
+    }
+
+    public String describeSchema() {
+        return "schema version %s has the columns %s".formatted(schemaVersion, columnNames);
+    }
+
     public String getStreamName() {
-        return streamName;
+        return stream.name();
     }
 
     public List<String> getColumnNames() {
@@ -72,61 +102,85 @@ public final class EventFormat {
         return column;
     }
 
-    public boolean isRequired(int column) {
-        return column == ID_COLUMN || (column >= FIRST_FIELD_COLUMN && fields[column - FIRST_FIELD_COLUMN].required());
+    public int getPrimaryKeyColumn() {
+        return columnNames.lastIndexOf(
+                stream.fields().get(stream.keys().getFirst().fieldId()).name());
+    }
+
+    public Field getField(int column) {
+        return columns[column];
+    }
+
+    /** Returns whether a JSON number in {@code column} must be an integer, because its digits become a string. */
+    boolean needsExactDigits(int column) {
+        return columns[column].type() == FieldType.STRING
+                && !valueFormat.strings().isVerbatim();
     }
 
     public @Nullable String[] createRow() {
-        return new String[columnNames.size()];
+        return new String[columns.length];
     }
 
-    /** Uses {@code defaultTimeMillis}, unless it is {@link #NO_TIME}, for a row without a time. */
-    public Event createEvent(@Nullable String[] row, long defaultTimeMillis) {
-        String id = row[ID_COLUMN];
-        if (id == null) {
+    /** Returns a string, a long, a boolean or null for each column. {@code isCsv} tells where {@code row} is from. */
+    public @Nullable Object[] parseRow(@Nullable String[] row, boolean isCsv) {
+        @Nullable Object[] values = new Object[row.length];
+        for (int column = 0; column < row.length; column++) {
+            String text = row[column];
+            if (text == null) {
+                continue;
+            }
+            values[column] = column == TIME_COLUMN
+                    ? valueFormat.times().parseEventTime(text)
+                    : valueFormat.parseValue(columns[column], text, isKey[column], isCsv);
+            if (values[column] == null && columns[column].required()) {
+                throw createInputError(
+                        columns[column].name() + " is required, but is empty or one of the --null-values");
+            }
+        }
+        return values;
+    }
+
+    public Event createEvent(@Nullable Object[] values) {
+        if (!(values[ID_COLUMN] instanceof String id)) {
             throw createInputError("id is required");
         }
-        Event event = Event.withId(id);
-        String time = row[TIME_COLUMN];
-        if (time != null) {
-            event = event.withTime(timeFormat.parseMillis("time", time));
-        } else if (defaultTimeMillis >= 0) {
-            event = event.withTime(defaultTimeMillis);
-        }
-        for (int index = 0; index < fields.length; index++) {
-            String text = row[FIRST_FIELD_COLUMN + index];
-            if (text != null) {
-                String name = fields[index].name();
-                event = switch (fields[index].type()) {
-                    case STRING -> event.with(name, text);
-                    case INT -> event.with(name, parseInteger(name, text));
-                    case BOOL -> event.with(name, parseBoolean(name, text));
-                    case TIMESTAMP -> event.with(name, timeFormat.parseMillis(name, text));
-                };
-            }
+        Event event =
+                values[TIME_COLUMN] instanceof Long time ? Event.withId(id).withTime(time) : Event.withId(id);
+        for (int column = FIRST_FIELD_COLUMN; column < values.length; column++) {
+            event = addValue(event, columns[column].name(), values[column]);
         }
         return decision == null ? event : event.withDecision(decision);
     }
 
-    private static long parseInteger(String name, String text) {
-        try {
-            return Long.parseLong(text);
-        } catch (NumberFormatException _) {
-            throw createInputError(
-                    FORMATTED_NUMBER.matcher(text).matches()
-                            ? name
-                                    + " has a decimal or thousands separator, but its type is int; write only digits, in minor units (2500 for 25.00)"
-                            : name + " must be a 64-bit integer, without a unit or a currency symbol");
-        }
+    /** {@code value} is a result of {@link ValueFormat#parseValue}. */
+    public static Event addValue(Event event, String name, @Nullable Object value) {
+        return switch (value) {
+            case null -> event;
+            case Long number -> event.with(name, number);
+            case Boolean flag -> event.with(name, flag);
+            default -> event.with(name, value.toString());
+        };
     }
 
-    private static boolean parseBoolean(String name, String text) {
-        if (text.equalsIgnoreCase("true") || text.equals("1")) {
-            return true;
+    /**
+     * Throws {@link IllegalArgumentException} if most values of an {@code int} column have decimals. The others are then
+     * in major units too, and would be stored as minor units.
+     */
+    public void requireMinorUnits(List<@Nullable String[]> sampleRows) {
+        for (int column = FIRST_FIELD_COLUMN; column < columns.length; column++) {
+            String name = columns[column].name();
+            int valueCount = 0;
+            int decimalCount = 0;
+            for (@Nullable String[] row : sampleRows) {
+                String text = row[column];
+                if (text != null && columns[column].type() == FieldType.INT) {
+                    valueCount++;
+                    decimalCount += valueFormat.integers().lacksDecimalsOption(name, text) ? 1 : 0;
+                }
+            }
+            if (2 * decimalCount > valueCount) {
+                throw new IllegalArgumentException("in most rows, " + IntegerFormat.describeDecimalsOption(name));
+            }
         }
-        if (text.equalsIgnoreCase("false") || text.equals("0")) {
-            return false;
-        }
-        throw createInputError(name + " must be true, false, 1 or 0");
     }
 }

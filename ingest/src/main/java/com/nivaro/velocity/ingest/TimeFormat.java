@@ -2,6 +2,7 @@ package com.nivaro.velocity.ingest;
 
 import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 
+import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.LocalDate;
@@ -18,15 +19,20 @@ import org.jspecify.annotations.Nullable;
  *
  * @param epochUnit of numeric times; null means milliseconds, and refuses values that suggest another unit
  * @param zone of times without an offset; null refuses them
+ * @param patterns of other forms. With any, a number is an epoch time only if {@code epochUnit} is set.
  */
 public record TimeFormat(
-        @Nullable EpochUnit epochUnit, @Nullable ZoneId zone) {
+        @Nullable EpochUnit epochUnit, @Nullable ZoneId zone, List<TimePattern> patterns) {
+    public static final TimeFormat DEFAULTS = new TimeFormat(null, null, List.of());
+
     /** March 1973 in milliseconds, and the year 5138 in seconds. */
     private static final long MIN_PLAUSIBLE_MILLIS = 100_000_000_000L;
 
     /** The year 5138 in milliseconds, and March 1973 in microseconds. */
     private static final BigDecimal MAX_PLAUSIBLE_MILLIS = BigDecimal.valueOf(1_000 * MIN_PLAUSIBLE_MILLIS);
 
+    private static final String UNIT_ADVICE =
+            "set --time-unit to its unit (s, ms, us or ns), or --time-format for a form such as yyyyMMddHHmm";
     private static final Pattern EPOCH_NUMBER = Pattern.compile("-?[0-9]{1,19}(\\.[0-9]{1,9})?");
     private static final int DATE_LENGTH = "2027-01-31".length();
     private static final int MINUTES_LENGTH = "2027-01-31T09:30".length();
@@ -50,8 +56,31 @@ public record TimeFormat(
         }
     }
 
+    public long parseEventTime(String text) {
+        long millis = parseMillis("time", TextFormat.stripSpaces(text));
+        if (!PlausibleTimes.isEventTime(millis)) {
+            throw createInputError("time is outside the years 1980 to 2199; " + UNIT_ADVICE);
+        }
+        return millis;
+    }
+
     /** {@code label} names the value in errors, which never contain {@code text}. */
     long parseMillis(String label, String text) {
+        Long millis = null;
+        for (TimePattern pattern : patterns) {
+            TimePattern.ParsedTime parsed = pattern.parseTime(text);
+            if (parsed != null) {
+                long candidate =
+                        convertLocalTime(label, parsed.localTime(), parsed.zone() == null ? zone : parsed.zone());
+                if (millis != null && millis != candidate) {
+                    throw createInputError(label + " has different meanings under two values of --time-format");
+                }
+                millis = candidate;
+            }
+        }
+        if (millis != null) {
+            return millis;
+        }
         if (text.length() < DATE_LENGTH || text.charAt(4) != '-') {
             return parseEpochTime(label, text);
         }
@@ -63,7 +92,7 @@ public record TimeFormat(
     }
 
     private long parseEpochTime(String label, String text) {
-        if (!EPOCH_NUMBER.matcher(text).matches()) {
+        if (!EPOCH_NUMBER.matcher(text).matches() || (epochUnit == null && !patterns.isEmpty())) {
             throw createFormatError(label);
         }
         BigDecimal exactMillis = new BigDecimal(text).movePointRight(epochUnit == null ? 0 : epochUnit.millisExponent);
@@ -73,7 +102,13 @@ public record TimeFormat(
         long millis = exactMillis.longValue();
         if (epochUnit == null && millis < MIN_PLAUSIBLE_MILLIS) {
             throw createInputError(
-                    label + " is before 1973 as epoch milliseconds; set --time-unit s if it is in seconds");
+                    label
+                            + " is before 1973 as epoch milliseconds; set --time-unit s if it is in seconds, or --time-format yyyyMMdd for a date");
+        }
+        // A date of birth or of expiry is a midnight. Anything else so far from today is in another unit.
+        if (!PlausibleTimes.isEventTime(millis)
+                && (!PlausibleTimes.isLocalMidnight(millis) || PlausibleTimes.isCompactTime(millis))) {
+            throw createInputError(label + " is outside the years 1980 to 2199 as an epoch time; " + UNIT_ADVICE);
         }
         return millis;
     }
@@ -82,7 +117,7 @@ public record TimeFormat(
     private long parseIsoTime(String label, String text) {
         LocalDate date = LocalDate.of(parseDigits(text, 0, 4), parsePair(text, 4, "-"), parsePair(text, 7, "-"));
         if (text.length() == DATE_LENGTH) {
-            return convertLocalTime(label, date.atStartOfDay());
+            return convertLocalTime(label, date.atStartOfDay(), zone);
         }
         int index = MINUTES_LENGTH;
         int second = 0;
@@ -102,7 +137,7 @@ public record TimeFormat(
                 parsePair(text, DATE_LENGTH, "Tt "), parsePair(text, DATE_LENGTH + 3, ":"), second, millis * 1_000_000);
         String offset = text.substring(index).strip();
         if (offset.isEmpty()) {
-            return convertLocalTime(label, localTime);
+            return convertLocalTime(label, localTime, zone);
         }
         boolean isUtc = offset.equalsIgnoreCase("Z") || offset.equalsIgnoreCase("UTC");
         return localTime
@@ -134,7 +169,7 @@ public record TimeFormat(
         return index < text.length() && text.charAt(index) >= '0' && text.charAt(index) <= '9';
     }
 
-    private long convertLocalTime(String label, LocalDateTime localTime) {
+    private static long convertLocalTime(String label, LocalDateTime localTime, @Nullable ZoneId zone) {
         if (zone == null) {
             throw createInputError(label + " has no UTC offset; add one, or set --time-zone");
         }
@@ -146,8 +181,14 @@ public record TimeFormat(
         return localTime.toInstant(offsets.getFirst()).toEpochMilli();
     }
 
-    private static RuntimeException createFormatError(String label) {
+    private RuntimeException createFormatError(String label) {
         return createInputError(
-                label + " must be ISO 8601, such as 2027-01-31T09:30:00Z, or an epoch time with all its digits");
+                patterns.isEmpty()
+                        ? label
+                                + " must be ISO 8601, such as 2027-01-31T09:30:00Z, or an epoch time with all its digits;"
+                                + " for another form, set --time-format, such as 'dd/MM/yyyy HH:mm:ss'"
+                        : label
+                                + " is not ISO 8601, and is not a valid time under --time-format, in which yyyy is the year,"
+                                + " MM the month, dd the day and HH the hour from 0 to 23");
     }
 }

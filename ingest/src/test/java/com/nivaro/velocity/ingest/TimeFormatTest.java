@@ -7,6 +7,7 @@ import com.nivaro.velocity.ingest.TimeFormat.EpochUnit;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.List;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -23,7 +24,7 @@ final class TimeFormatTest {
         Instant instant = Instant.ofEpochSecond(epochSecond, nanos);
         String text =
                 instant.atOffset(ZoneOffset.ofTotalSeconds(60 * offsetMinutes)).toString();
-        assertThat(new TimeFormat(null, null).parseMillis("time", text)).isEqualTo(instant.toEpochMilli());
+        assertThat(TimeFormat.DEFAULTS.parseMillis("time", text)).isEqualTo(instant.toEpochMilli());
     }
 
     @ParameterizedTest
@@ -43,7 +44,8 @@ final class TimeFormatTest {
         "2026-11-02,, -09:30"
     })
     void parsesEveryFormOfOneInstant(String text, EpochUnit unit, ZoneId zone) {
-        assertThat(new TimeFormat(unit, zone).parseMillis("time", text)).isEqualTo(1_793_611_800_000L);
+        assertThat(new TimeFormat(unit, zone, List.of()).parseMillis("time", text))
+                .isEqualTo(1_793_611_800_000L);
     }
 
     @ParameterizedTest
@@ -51,6 +53,13 @@ final class TimeFormatTest {
         "1793611800,,, --time-unit s",
         "1793611800000000,,, --time-unit",
         "1793611800000, S,, --time-unit",
+        "1793611800000, US,, --time-unit",
+        "1793611800000, NS,, --time-unit",
+        "1793611800, MS,, --time-unit",
+        "202611020930,,, --time-format",
+        "20261103060000,,, --time-format",
+        "20261103000000,,, --time-format",
+        "20261102, S,, --time-format",
         "1.79361E+12,,, all its digits",
         "11/02/2026 09:30,,, ISO 8601",
         "2026-11-02T09,,, ISO 8601",
@@ -61,7 +70,7 @@ final class TimeFormatTest {
         "2026-10-25T02:30:00,, Europe/Paris, clock change"
     })
     void refusesAnAmbiguousTime(String text, EpochUnit unit, ZoneId zone, String expectedMessage) {
-        assertThatThrownBy(() -> new TimeFormat(unit, zone).parseMillis("time", text))
+        assertThatThrownBy(() -> new TimeFormat(unit, zone, List.of()).parseMillis("time", text))
                 .hasMessageContaining(expectedMessage);
     }
 }

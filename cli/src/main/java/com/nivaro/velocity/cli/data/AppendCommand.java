@@ -4,16 +4,15 @@ import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.server.http.ResultJson;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -24,13 +23,13 @@ public final class AppendCommand extends ClientCommand {
     private String stream = "";
 
     @Parameters(index = "1..*", paramLabel = "FIELD=VALUE")
-    private Map<String, String> fieldValues = new LinkedHashMap<>();
+    private List<String> fieldValues = new ArrayList<>();
 
     @Option(names = "--id", paramLabel = "ID", required = true, description = "A retry with the same id has no effect.")
     private String id = "";
 
-    @Option(names = "--time", paramLabel = "MILLIS", description = "Epoch milliseconds (default: now).")
-    private @Nullable Long timeMillis;
+    @Option(names = "--time", paramLabel = "TIME", description = "ISO 8601 or epoch milliseconds (default: now).")
+    private @Nullable String time;
 
     @Option(
             names = "--include",
@@ -46,39 +45,38 @@ public final class AppendCommand extends ClientCommand {
     private @Nullable String decision;
 
     @Option(names = "--parameter", paramLabel = "NAME=VALUE", description = "A parameter of the decision. Repeatable.")
-    private Map<String, String> parameterValues = new LinkedHashMap<>();
+    private List<String> parameterValues = new ArrayList<>();
+
+    @Mixin
+    private ValueOptions values = new ValueOptions();
 
     @Override
     protected Output sendRequests(VelocityClient client) {
-        List<Field> fields = client.getSchema().streams().stream()
-                .filter(candidate -> candidate.name().equals(stream))
-                .flatMap(candidate -> candidate.fields().stream())
-                .toList();
-        Event event = timeMillis == null ? Event.withId(id) : Event.withId(id).withTime(timeMillis);
-        for (Map.Entry<String, String> entry : fieldValues.entrySet()) {
-            String name = entry.getKey();
-            event = switch (FieldArguments.convertValue(fields, name, entry.getValue())) {
-                case Long number -> event.with(name, number);
-                case Boolean flag -> event.with(name, flag);
-                default -> event.with(name, entry.getValue());
-            };
+        ValueFormat format = values.createFormat();
+        FieldArguments arguments = new FieldArguments(EventFormat.getStream(client.getSchema(), stream), format);
+        Event event = Event.withId(format.parseKey("--id", id));
+        if (time != null) {
+            event = event.withTime(format.times().parseEventTime(time));
+        }
+        for (Map.Entry<String, Object> field :
+                arguments.parseFields(fieldValues).entrySet()) {
+            event = EventFormat.addValue(event, field.getKey(), field.getValue());
         }
         return new Output(ResultJson.toJson(client.append(
                 stream,
-                addDecision(event, client.getSchema()),
+                addDecision(event, arguments),
                 AppendOptions.DEFAULTS.withInclude(includedKeyNames).withExcludeCurrent(excludeCurrent))));
     }
 
-    private Event addDecision(Event unguarded, SchemaDescriptor schema) {
+    private Event addDecision(Event unguarded, FieldArguments arguments) {
         Event event = decision == null ? unguarded : unguarded.withDecision(decision);
-        List<Field> parameters =
-                FieldArguments.listParameters(schema, stream, Objects.requireNonNullElse(decision, ""));
-        for (Map.Entry<String, String> entry : parameterValues.entrySet()) {
+        for (Map.Entry<String, Object> entry :
+                arguments.parseParameters(decision, parameterValues).entrySet()) {
             String name = entry.getKey();
-            event = switch (FieldArguments.convertValue(parameters, name, entry.getValue())) {
+            event = switch (entry.getValue()) {
                 case Long number -> event.withParameter(name, number);
                 case Boolean flag -> event.withParameter(name, flag);
-                default -> event.withParameter(name, entry.getValue());
+                default -> event.withParameter(name, entry.getValue().toString());
             };
         }
         return event;

@@ -4,6 +4,7 @@ import com.nivaro.velocity.cli.common.ClusterOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.kafka.ConnectorOptions;
 import com.nivaro.velocity.kafka.KafkaConnector;
 import com.nivaro.velocity.kafka.RecordMapping;
@@ -16,7 +17,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -69,8 +69,8 @@ final class ConnectKafkaCommand implements Callable<Integer> {
             names = "--map",
             paramLabel = "FIELD=SOURCE",
             description =
-                    "The source of id, time or a field: value.PATH, key, key.PATH, header.NAME, timestamp or none (default: value.FIELD). Repeatable.")
-    private Map<String, String> sources = new LinkedHashMap<>();
+                    "The source of id, time or a field: value.PATH, key, key.PATH, header.NAME, key:int, key:text, timestamp or none (default: value.FIELD). Repeatable.")
+    private List<String> sources = new ArrayList<>();
 
     @Option(
             names = "--metrics-address",
@@ -106,13 +106,16 @@ final class ConnectKafkaCommand implements Callable<Integer> {
             String stream = format.getStreamName();
             KafkaConnector connector = new KafkaConnector(
                     createOptions(stream),
-                    new RecordMapping(format, sources),
+                    new RecordMapping(format, FieldArguments.splitArguments("--map", sources)),
                     message -> System.err.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message));
             long startNanos = System.nanoTime();
-            IngestSummary summary = IngestSummary.createSince(
-                    startNanos,
-                    connector.runConnector(event -> client.appendAsync(stream, event), () -> isStopRequested));
+            IngestSummary summary =
+                    IngestSummary.createSince(startNanos, connector.runConnector(client, () -> isStopRequested));
             System.out.println(cluster.isJson() ? summary.createJson().toString() : summary.formatText());
+            IngestCounts counts = summary.counts();
+            if (!isStopRequested && counts.rejectedCount() > 0 && counts.rejectedCount() == counts.getTotalCount()) {
+                throw new IllegalStateException("every record was rejected, and is in the topic " + deadLetterTopic);
+            }
         }
     }
 

@@ -3,13 +3,15 @@ package com.nivaro.velocity.cli.data;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.server.http.ResultJson;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -23,7 +25,7 @@ public final class DecideCommand extends ClientCommand {
     private String decision = "";
 
     @Parameters(index = "2..*", paramLabel = "PARAMETER=VALUE")
-    private Map<String, String> parameterValues = new LinkedHashMap<>();
+    private List<String> parameterValues = new ArrayList<>();
 
     @Option(names = "--key", paramLabel = "VALUE", required = true, description = "The value of the primary key.")
     private String key = "";
@@ -38,19 +40,25 @@ public final class DecideCommand extends ClientCommand {
             description = "A retry with the same key replays the outcome.")
     private String idempotencyKey = "";
 
+    @Mixin
+    private ValueOptions values = new ValueOptions();
+
     @Override
     protected Output sendRequests(VelocityClient client) {
-        List<Field> parameters = FieldArguments.listParameters(client.getSchema(), stream, decision);
-        DecisionRequest request = DecisionRequest.of(decision, idempotencyKey, key);
+        ValueFormat format = values.createFormat();
+        FieldArguments arguments = new FieldArguments(EventFormat.getStream(client.getSchema(), stream), format);
+        DecisionRequest request = DecisionRequest.of(
+                decision, format.parseKey("--idempotency-key", idempotencyKey), format.parseKey("--key", key));
         if (eventId != null) {
-            request = request.withEventId(eventId);
+            request = request.withEventId(format.parseKey("--event-id", eventId));
         }
-        for (Map.Entry<String, String> entry : parameterValues.entrySet()) {
+        for (Map.Entry<String, Object> entry :
+                arguments.parseParameters(decision, parameterValues).entrySet()) {
             String name = entry.getKey();
-            request = switch (FieldArguments.convertValue(parameters, name, entry.getValue())) {
+            request = switch (entry.getValue()) {
                 case Long number -> request.with(name, number);
                 case Boolean flag -> request.with(name, flag);
-                default -> request.with(name, entry.getValue());
+                default -> request.with(name, entry.getValue().toString());
             };
         }
         return new Output(ResultJson.toJson(client.decide(stream, request)));

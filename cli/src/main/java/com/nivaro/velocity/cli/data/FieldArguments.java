@@ -1,52 +1,63 @@
 package com.nivaro.velocity.cli.data;
 
-import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
-import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
-import com.nivaro.velocity.protocol.VelocityException;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Converts {@code NAME=VALUE} arguments to the types that the schema declares. */
-final class FieldArguments {
-    private FieldArguments() {}
+/** Converts {@code NAME=VALUE} arguments to the types that a stream declares. */
+record FieldArguments(SchemaDescriptor.Stream stream, ValueFormat format) {
+    /** Unlike a map of picocli, refuses a repeated name, and prints no value. {@code label} names the arguments. */
+    static Map<String, String> splitArguments(String label, List<String> arguments) {
+        Map<String, String> valuesByName = new LinkedHashMap<>();
+        for (String argument : arguments) {
+            String[] parts = argument.split("=", 2);
+            if (parts.length < 2) {
+                throw new IllegalArgumentException("%s number %s has no '='; put quotes around a value with spaces"
+                        .formatted(label, valuesByName.size() + 1));
+            }
+            if (valuesByName.put(parts[0], parts[1]) != null) {
+                throw new IllegalArgumentException("%s names '%s' twice".formatted(label, parts[0]));
+            }
+        }
+        return valuesByName;
+    }
 
-    /** Returns the parameters of a decision, or none if it is unknown, for the client to refuse. */
-    static List<Field> listParameters(SchemaDescriptor schema, String stream, String decision) {
-        return schema.streams().stream()
-                .filter(candidate -> candidate.name().equals(stream))
-                .flatMap(candidate -> candidate.decisions().stream())
+    Map<String, Object> parseFields(List<String> arguments) {
+        return parseValues(
+                splitArguments("FIELD=VALUE", arguments),
+                stream.fields(),
+                field -> EventFormat.isKeyField(stream, field));
+    }
+
+    Map<String, Object> parseParameters(@Nullable String decision, List<String> arguments) {
+        List<Field> parameters = stream.decisions().stream()
                 .filter(candidate -> candidate.name().equals(decision))
                 .flatMap(candidate -> candidate.parameters().stream())
                 .toList();
+        return parseValues(splitArguments("PARAMETER=VALUE", arguments), parameters, _ -> false);
     }
 
-    /** Returns a string, a long or a boolean. The value of an undeclared name stays a string, for the client to refuse. */
-    static Object convertValue(List<Field> fields, String name, String text) {
-        FieldType type = fields.stream()
-                .filter(field -> field.name().equals(name))
-                .map(Field::type)
-                .findFirst()
-                .orElse(FieldType.STRING);
-        return switch (type) {
-            case STRING -> text;
-            case INT, TIMESTAMP -> parseInteger(name, text);
-            case BOOL -> parseBoolean(name, text);
-        };
-    }
-
-    private static long parseInteger(String name, String text) {
-        try {
-            return Long.parseLong(text);
-        } catch (NumberFormatException _) {
-            throw new VelocityException(ErrorCode.INVALID_INPUT, name + " must be a 64-bit integer");
+    /** The value of an undeclared name stays a string, for the client to refuse. */
+    private Map<String, Object> parseValues(Map<String, String> texts, List<Field> fields, Predicate<Field> isKey) {
+        Map<String, Object> values = new LinkedHashMap<>(texts);
+        for (Field field : fields) {
+            String text = texts.get(field.name());
+            if (text != null) {
+                Object value = format.parseValue(field, text, isKey.test(field), false);
+                // An unset shell variable must not select a default, such as the full amount of a refund.
+                if (value == null && field.type() != SchemaDescriptor.FieldType.STRING) {
+                    throw EventFormat.createInputError(
+                            field.name() + " is empty or a null value; omit the argument instead");
+                }
+                values.compute(field.name(), (_, _) -> value);
+            }
         }
-    }
-
-    private static boolean parseBoolean(String name, String text) {
-        if (!text.equals("true") && !text.equals("false")) {
-            throw new VelocityException(ErrorCode.INVALID_INPUT, name + " must be true or false");
-        }
-        return text.equals("true");
+        return values;
     }
 }

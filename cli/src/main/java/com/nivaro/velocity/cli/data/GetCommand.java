@@ -3,6 +3,7 @@ package com.nivaro.velocity.cli.data;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.server.http.ResultJson;
@@ -11,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -44,8 +46,13 @@ public final class GetCommand extends ClientCommand {
     @Option(names = "--node", paramLabel = "ID", description = "Ask only this node.")
     private int nodeId = NodeAddress.NO_NODE;
 
+    @Mixin
+    private ValueOptions values = new ValueOptions();
+
     @Override
     protected Output sendRequests(VelocityClient client) {
+        ValueFormat format = values.createFormat();
+        String key = format.parseKey("KEY_VALUE", keyValue);
         ReadOptions options =
                 ReadOptions.DEFAULTS.withMaxStaleness(maxStaleness).withPinnedNode(nodeId);
         for (String token : tokens) {
@@ -55,10 +62,10 @@ public final class GetCommand extends ClientCommand {
             if (eventId != null) {
                 throw new IllegalArgumentException("--state and --event-id exclude each other");
             }
-            return new Output(ResultJson.toJson(client.readState(stream, keyName, keyValue, options)));
+            return new Output(ResultJson.toJson(client.readState(stream, keyName, key, options)));
         }
         if (eventId == null) {
-            return new Output(ResultJson.toJson(client.read(stream, keyName, keyValue, options)));
+            return new Output(ResultJson.toJson(client.read(stream, keyName, key, options)));
         }
         if (client.getSchema().streams().stream()
                 .anyMatch(candidate -> candidate.name().equals(stream)
@@ -66,6 +73,7 @@ public final class GetCommand extends ClientCommand {
             throw new IllegalArgumentException(
                     "--event-id needs the primary key of %s, which is not '%s'".formatted(stream, keyName));
         }
-        return new Output(ResultJson.toJson(client.readEvent(stream, keyValue, eventId, options)));
+        return new Output(
+                ResultJson.toJson(client.readEvent(stream, key, format.parseKey("--event-id", eventId), options)));
     }
 }

@@ -13,8 +13,10 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.commons.io.input.BoundedInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -23,11 +25,13 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** {@code velocity import}. */
 @Command(name = "import", description = "Append the rows of a CSV or JSON Lines file. Safe to repeat.")
 public final class ImportCommand extends ClientCommand {
     private static final int MAX_JSON_REJECTION_COUNT = 1_000;
+    private static final int PREVIEW_ROW_COUNT = 10;
 
     @Mixin
     private IngestOptions ingest = new IngestOptions();
@@ -38,14 +42,27 @@ public final class ImportCommand extends ClientCommand {
     @Option(
             names = "--column",
             paramLabel = "FIELD=NAME",
-            description = "The file's name for id, time or a field. Repeatable.")
-    private Map<String, String> sourceNames = new LinkedHashMap<>();
+            description = "The file's name for id, time or a field; A+B joins two columns. Repeatable.")
+    private List<String> sourceNames = new ArrayList<>();
 
     @Option(names = "--ignore-unknown-columns", description = "Skip the columns that are not id, time or a field.")
     private boolean ignoresUnknownColumns;
 
     @Option(names = "--encoding", paramLabel = "CHARSET", description = "Without a byte-order mark (default: UTF-8).")
     private Charset encoding = StandardCharsets.UTF_8;
+
+    @Option(names = "--no-quotes", description = "Read a double quote in a cell as an ordinary character.")
+    private boolean ignoresQuotes;
+
+    @Option(
+            names = "--id-from",
+            paramLabel = "FIELD",
+            split = ",",
+            description = "For a file without ids, derive them from these fields, such as time,merchant,amount.")
+    private List<String> idColumnNames = new ArrayList<>();
+
+    @Option(names = "--dry-run", description = "Print how the first 10 rows would be stored, and store nothing.")
+    private boolean isDryRun;
 
     @Option(names = "--max-rate", paramLabel = "N", description = "Rows per second (default: 0, no limit).")
     private long maxRowsPerSecond;
@@ -61,12 +78,22 @@ public final class ImportCommand extends ClientCommand {
                 .setInputStream(isStandardInput ? System.in : Files.newInputStream(file))
                 .get()) {
             Reporter reporter = new Reporter(input, isStandardInput ? 0 : Files.size(file));
-            return reporter.createOutput(new FileImporter(
-                            event -> client.appendAsync(format.getStreamName(), event),
-                            format,
-                            new ImportOptions(encoding, sourceNames, ignoresUnknownColumns, maxRowsPerSecond),
-                            reporter)
-                    .importRows(input));
+            ImportOptions options = new ImportOptions(
+                    encoding,
+                    FieldArguments.splitArguments("--column", sourceNames),
+                    ignoresUnknownColumns,
+                    !ignoresQuotes,
+                    idColumnNames,
+                    maxRowsPerSecond);
+            FileImporter importer = new FileImporter(
+                    event -> client.appendAsync(format.getStreamName(), event),
+                    client::getSchema,
+                    format,
+                    options,
+                    reporter);
+            return isDryRun
+                    ? reporter.createPreview(importer.previewRows(input, PREVIEW_ROW_COUNT))
+                    : reporter.createOutput(importer.importRows(input));
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -105,6 +132,17 @@ public final class ImportCommand extends ClientCommand {
         @Override
         public void reportMessage(String message) {
             System.err.println(message);
+        }
+
+        Output createPreview(List<Map<String, Object>> rows) {
+            ObjectNode json = JsonMapper.shared()
+                    .createObjectNode()
+                    .set("rows", JsonMapper.shared().valueToTree(rows));
+            String text = json.get("rows").valueStream().map(row -> row + "\n").collect(Collectors.joining());
+            return new Output(
+                    json.set("rejections", rejections).toString(),
+                    text,
+                    rejections.isEmpty() ? ExitCode.OK : ExitCode.SOFTWARE);
         }
 
         Output createOutput(IngestCounts counts) {

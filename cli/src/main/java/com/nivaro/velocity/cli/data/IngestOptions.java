@@ -2,9 +2,11 @@ package com.nivaro.velocity.cli.data;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.EventFormat;
-import com.nivaro.velocity.ingest.TimeFormat;
-import java.time.ZoneId;
+import com.nivaro.velocity.ingest.IntegerFormat;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -13,22 +15,26 @@ final class IngestOptions {
     @Parameters(index = "0", paramLabel = "STREAM")
     private String stream = "";
 
-    @Option(
-            names = "--time-unit",
-            paramLabel = "s|ms|us|ns",
-            description = "Of numeric times (default: ms, from 1973 on).")
-    private TimeFormat.@Nullable EpochUnit timeUnit;
+    @Mixin
+    private ValueOptions values = new ValueOptions();
 
     @Option(
-            names = "--time-zone",
-            paramLabel = "ZONE",
-            description = "Of times without an offset, such as UTC or Europe/Paris.")
-    private @Nullable ZoneId timeZone;
+            names = "--decimals",
+            paramLabel = "FIELD=N",
+            description = "Read an int field in major units: with N=2, $1,200.50 is 120050 and 7 is 700. Repeatable.")
+    private Map<String, Integer> decimalsByName = new LinkedHashMap<>();
+
+    @Option(names = "--decimal-separator", paramLabel = ".|,", description = "Of those fields (default: .).")
+    private char decimalSeparator = '.';
 
     @Option(names = "--decision", paramLabel = "NAME", description = "Guard every event with this decision.")
     private @Nullable String decision;
 
     EventFormat createFormat(VelocityClient client) {
-        return new EventFormat(client.getSchema(), stream, new TimeFormat(timeUnit, timeZone), decision);
+        return new EventFormat(
+                client.getSchema(),
+                stream,
+                values.createFormat(new IntegerFormat(decimalsByName, decimalSeparator)),
+                decision);
     }
 }

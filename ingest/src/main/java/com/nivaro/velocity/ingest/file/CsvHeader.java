@@ -1,44 +1,48 @@
 package com.nivaro.velocity.ingest.file;
 
 import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.SourcePath;
+import com.nivaro.velocity.ingest.TextFormat;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvRecord;
 import java.io.StringReader;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The header of a CSV file: of its first rows, under any separator, the one that names the most columns.
- *
- * @param columns for each cell, the column of {@link EventFormat} that it names, or {@link #NO_COLUMN}
- */
-record CsvHeader(char separator, long lineNumber, List<String> names, int[] columns) {
-    static final int NO_COLUMN = -1;
+/** The header of a CSV file: of its first rows, under any separator, the one that names the most columns. */
+record CsvHeader(char separator, long lineNumber, List<String> names) {
     static final int MAX_LINE_NUMBER = 100;
 
     private static final List<Character> SEPARATORS = List.of(',', ';', '\t', '|');
 
+    /**
+     * Where the columns of an {@link EventFormat} are.
+     *
+     * @param cellsByColumn the indexes of the cells whose text, joined by a space, is each column's value
+     * @param unnamedCells the indexes of the cells that must be empty
+     */
+    record Binding(int[][] cellsByColumn, int[] unnamedCells) {}
+
     /** Returns null if no row of {@code prefix} names two columns. */
     static @Nullable CsvHeader findHeader(String prefix, EventFormat format, ImportOptions options) {
-        List<String> expectedNames = format.getColumnNames().stream()
-                .map(name -> normalizeName(options.getSourceName(name)))
-                .toList();
         CsvHeader best = null;
+        long bestCount = 1;
         List<String> lines = prefix.lines().limit(MAX_LINE_NUMBER).toList();
         for (int index = 0; index < lines.size(); index++) {
             for (char separator : SEPARATORS) {
-                List<String> names = splitLine(lines.get(index), separator);
-                int[] columns = names.stream()
-                        .map(CsvHeader::normalizeName)
-                        .mapToInt(expectedNames::indexOf)
-                        .toArray();
-                CsvHeader header = new CsvHeader(separator, index + 1, names, columns);
-                if (header.countKnownColumns() > (best == null ? 1 : best.countKnownColumns())) {
+                CsvHeader header = new CsvHeader(separator, index + 1, splitLine(lines.get(index), separator, options));
+                long count = format.getColumnNames().stream()
+                        .filter(name -> header.findCells(options.getSource(name)).length > 0)
+                        .count();
+                if (count > bestCount) {
                     best = header;
+                    bestCount = count;
                 }
             }
         }
@@ -46,32 +50,72 @@ record CsvHeader(char separator, long lineNumber, List<String> names, int[] colu
     }
 
     /** Throws {@link IllegalArgumentException} if a column is missing, repeated or unknown. */
-    void validateColumns(EventFormat format, ImportOptions options) {
-        for (int column = 0; column < format.getColumnNames().size(); column++) {
+    Binding bindColumns(EventFormat format, ImportOptions options) {
+        List<String> normalizedNames = listNormalizedNames();
+        int[][] cellsByColumn = new int[format.getColumnNames().size()][];
+        for (int column = 0; column < cellsByColumn.length; column++) {
             String name = format.getColumnNames().get(column);
-            long cellCount = countCells(column);
-            if (cellCount > 1) {
-                throw createError("has the column '%s' twice".formatted(options.getSourceName(name)));
+            SourcePath source = options.getSource(name);
+            cellsByColumn[column] = findCells(source);
+            for (int cell : cellsByColumn[column]) {
+                if (Collections.frequency(normalizedNames, normalizedNames.get(cell)) > 1) {
+                    throw createError("has the column '%s' twice".formatted(names.get(cell)));
+                }
             }
-            if (cellCount == 0
-                    && (format.isRequired(column) || options.sourceNames().containsKey(name))) {
-                throw createError("has no column '%s'; if it has another name, set --column %s=NAME"
-                        .formatted(options.getSourceName(name), name));
+            boolean isId = column == EventFormat.ID_COLUMN;
+            boolean isRequired = isId
+                    ? options.idColumnNames().isEmpty()
+                    : format.getField(column).required();
+            if (cellsByColumn[column].length == 0
+                    && (isRequired || options.sourceNames().containsKey(name))) {
+                throw createError("has no column '%s'; if it has another name, set --column %s=NAME%s"
+                        .formatted(source.path(), name, isId ? ", and if the rows have no id, set --id-from" : ""));
             }
         }
-        if (!options.ignoresUnknownColumns() && !listUnknownNames().isEmpty()) {
+        int[] unusedCells = IntStream.range(0, names.size())
+                .filter(cell -> !options.ignoresUnknownColumns())
+                .filter(cell ->
+                        Stream.of(cellsByColumn).flatMapToInt(Arrays::stream).noneMatch(used -> used == cell))
+                .toArray();
+        List<String> unknownNames = Arrays.stream(unusedCells)
+                .mapToObj(names::get)
+                .filter(name -> !name.isEmpty())
+                .toList();
+        if (!unknownNames.isEmpty()) {
             throw createError(
-                    "has the columns %s, which are not among %s; set --column FIELD=NAME or --ignore-unknown-columns"
-                            .formatted(listUnknownNames(), format.getColumnNames()));
+                    "has the columns %s, which are not among %s; set --column FIELD=NAME, --column time=NAME+NAME for a separate date and time, or --ignore-unknown-columns"
+                            .formatted(unknownNames, format.getColumnNames()));
         }
+        return new Binding(cellsByColumn, unusedCells);
     }
 
-    private static List<String> splitLine(String line, char separator) {
+    /** Returns no index unless the header has {@code source}, or each of its parts between plus signs. */
+    private int[] findCells(SourcePath source) {
+        List<String> normalizedNames = listNormalizedNames();
+        // A name such as "Online?" ends with the marker of an optional source.
+        return Stream.of(
+                        List.of(source.path()),
+                        List.of(source.path() + "?"),
+                        List.of(source.path().split("\\+", -1)))
+                .map(parts -> parts.stream()
+                        .map(CsvHeader::normalizeName)
+                        .mapToInt(normalizedNames::indexOf)
+                        .toArray())
+                .filter(cells -> Arrays.stream(cells).allMatch(cell -> cell >= 0))
+                .findFirst()
+                .orElse(new int[0]);
+    }
+
+    private List<String> listNormalizedNames() {
+        return names.stream().map(CsvHeader::normalizeName).toList();
+    }
+
+    private static List<String> splitLine(String line, char separator, ImportOptions options) {
         try {
-            Iterator<CsvRecord> records = CsvRowReader.parseRecords(new StringReader(line), separator);
+            Iterator<CsvRecord> records = CsvRowReader.parseRecords(new StringReader(line), separator, options);
             return records.hasNext()
                     ? records.next().getFields().stream()
-                            .map(CsvRowReader::stripSpaces)
+                            .map(TextFormat::stripSpaces)
                             .toList()
                     : List.of();
         } catch (CsvParseException _) {
@@ -83,23 +127,7 @@ record CsvHeader(char separator, long lineNumber, List<String> names, int[] colu
         return name.toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
     }
 
-    private long countKnownColumns() {
-        return columns.length - countCells(NO_COLUMN);
-    }
-
-    private long countCells(int column) {
-        return Arrays.stream(columns).filter(candidate -> candidate == column).count();
-    }
-
-    private List<String> listUnknownNames() {
-        return IntStream.range(0, columns.length)
-                .filter(index ->
-                        columns[index] == NO_COLUMN && !names.get(index).isEmpty())
-                .mapToObj(names::get)
-                .toList();
-    }
-
     private IllegalArgumentException createError(String cause) {
-        return new IllegalArgumentException("the header on line %d %s".formatted(lineNumber, cause));
+        return new IllegalArgumentException("the header on line %s %s".formatted(lineNumber, cause));
     }
 }

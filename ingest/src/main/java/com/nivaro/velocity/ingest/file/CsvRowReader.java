@@ -2,6 +2,8 @@ package com.nivaro.velocity.ingest.file;
 
 import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 
+import com.nivaro.velocity.ingest.EventFormat;
+import com.nivaro.velocity.ingest.TextFormat;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -13,40 +15,36 @@ import java.io.Reader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the rows below a {@link CsvHeader}. Spaces around a value are dropped, and an empty cell is an absent value. */
 final class CsvRowReader implements RowReader {
-    /** What a spreadsheet or a data frame writes for a long number: 4.11E+15, 4,11E+15 or 4111111111111111.0. */
-    private static final Pattern FLOATING_POINT =
-            Pattern.compile("[0-9]([.,][0-9]+)?[Ee]\\+[0-9]{1,3}|[0-9]{12,}\\.0+");
-
-    private static final Pattern SPREADSHEET_ERROR =
-            Pattern.compile("#(N/A|NAME\\?|(REF|VALUE|NUM|NULL|DIV/0)!|#{2,})");
+    /** A noncharacter, which no text contains. */
+    private static final char NO_QUOTE = 0xffff;
 
     private final CsvHeader header;
     private final Iterator<CsvRecord> records;
-    private final boolean ignoresUnknownColumns;
-    private final Matcher floatingPoint = FLOATING_POINT.matcher("");
+    private final ImportOptions options;
     private final List<String> cells = new ArrayList<>();
+    private CsvHeader.Binding binding;
     private long lineNumber;
     private int rowLength;
 
-    CsvRowReader(BufferedReader input, CsvHeader header, ImportOptions options) throws IOException {
+    CsvRowReader(BufferedReader input, CsvHeader header, EventFormat format, ImportOptions options) throws IOException {
         this.header = header;
-        ignoresUnknownColumns = options.ignoresUnknownColumns();
+        this.options = options;
+        bindColumns(format);
         // Title rows need not be valid CSV.
         while (lineNumber < header.lineNumber() && input.readLine() != null) {
             lineNumber++;
         }
-        records = parseRecords(input, header.separator());
+        records = parseRecords(input, header.separator(), options);
     }
 
-    static Iterator<CsvRecord> parseRecords(Reader input, char separator) {
+    static Iterator<CsvRecord> parseRecords(Reader input, char separator, ImportOptions options) {
         return CsvReader.builder()
                 .fieldSeparator(separator)
+                .quoteCharacter(options.hasQuotes() ? '"' : NO_QUOTE)
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
@@ -59,17 +57,9 @@ final class CsvRowReader implements RowReader {
                 .iterator();
     }
 
-    /** Unlike {@link String#strip}, also removes no-break spaces. */
-    static String stripSpaces(String text) {
-        int startIndex = 0;
-        int endIndex = text.length();
-        while (startIndex < endIndex && isSpace(text.charAt(startIndex))) {
-            startIndex++;
-        }
-        while (startIndex < endIndex && isSpace(text.charAt(endIndex - 1))) {
-            endIndex--;
-        }
-        return text.substring(startIndex, endIndex);
+    @Override
+    public void bindColumns(EventFormat format) {
+        binding = header.bindColumns(format, options);
     }
 
     @Override
@@ -84,8 +74,9 @@ final class CsvRowReader implements RowReader {
             }
             return false;
         } catch (CsvParseException exception) {
-            throw new IOException("the row after line %d has a misplaced or unclosed quote, or exceeds %d characters"
-                    .formatted(lineNumber, MAX_ROW_LENGTH));
+            throw new IOException(
+                    "the row after line %s has a misplaced or unclosed quote, or exceeds %s characters; if quotes are ordinary characters, set --no-quotes"
+                            .formatted(lineNumber, MAX_ROW_LENGTH));
         }
     }
 
@@ -100,27 +91,33 @@ final class CsvRowReader implements RowReader {
     }
 
     @Override
-    public void readRow(@Nullable String[] row) {
-        int[] columns = header.columns();
+    public @Nullable String[] readRow() {
         // A separator inside an unquoted value, or a missing one, shifts the later values to other columns.
-        if (cells.size() != columns.length) {
+        if (cells.size() != header.names().size()) {
             throw createInputError(
                     "the row has %d cells, but the header has %d; a value that contains the separator needs quotes"
-                            .formatted(cells.size(), columns.length));
+                            .formatted(cells.size(), header.names().size()));
         }
-        for (int index = 0; index < columns.length; index++) {
-            String cell = cells.get(index);
-            if (cell.isEmpty()) {
-                continue;
-            }
-            if (columns[index] != CsvHeader.NO_COLUMN) {
-                row[columns[index]] = convertCell(header.names().get(index), cell);
-            } else if (!ignoresUnknownColumns) {
+        for (int index : binding.unnamedCells()) {
+            if (!cells.get(index).isEmpty()) {
                 throw createInputError(
-                        "cell %d has a value, but no name in the header; name it, or set --ignore-unknown-columns"
+                        "cell %s has a value, but no name in the header; name it, or set --ignore-unknown-columns"
                                 .formatted(index + 1));
             }
         }
+        @Nullable String[] row = new String[binding.cellsByColumn().length];
+        for (int column = 0; column < row.length; column++) {
+            for (int index : binding.cellsByColumn()[column]) {
+                String text = convertCell(cells.get(index));
+                if (!text.isEmpty()) {
+                    row[column] = row[column] == null ? text : row[column] + " " + text;
+                } else if (binding.cellsByColumn()[column].length > 1) {
+                    throw createInputError(
+                            header.names().get(index) + " is empty, but --column joins it with another cell");
+                }
+            }
+        }
+        return row;
     }
 
     private void readCells(CsvRecord record) {
@@ -128,31 +125,18 @@ final class CsvRowReader implements RowReader {
         rowLength = 0;
         cells.clear();
         for (int index = 0; index < record.getFieldCount(); index++) {
-            String cell = stripSpaces(record.getField(index));
+            String cell = TextFormat.stripSpaces(record.getField(index));
             cells.add(cell);
             rowLength += cell.length();
         }
     }
 
-    private String convertCell(String name, String cell) {
-        if ((cell.indexOf('+') > 0 || cell.indexOf('.') > 0)
-                && floatingPoint.reset(cell).matches()) {
-            throw createInputError(
-                    name
-                            + " was saved as a floating-point number, which loses digits; export the column as text from its original source");
-        }
-        if (cell.charAt(0) == '#' && SPREADSHEET_ERROR.matcher(cell).matches()) {
-            throw createInputError(name + " is a spreadsheet error, such as #N/A");
-        }
+    private static String convertCell(String cell) {
         // Exports for spreadsheets write ="007" to keep leading zeros.
         if (cell.length() > 3 && cell.startsWith("=\"") && cell.endsWith("\"")) {
             return cell.substring(2, cell.length() - 1);
         }
         // Converting a file's line endings must not change an event.
         return cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');
-    }
-
-    private static boolean isSpace(char character) {
-        return Character.isWhitespace(character) || Character.isSpaceChar(character);
     }
 }

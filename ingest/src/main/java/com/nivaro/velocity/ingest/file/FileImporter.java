@@ -5,23 +5,24 @@ import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.IngestCounts;
+import com.nivaro.velocity.ingest.SourcePath;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
-import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.nio.charset.Charset;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.apache.commons.io.ByteOrderMark;
-import org.apache.commons.io.IOUtils;
-import org.apache.commons.io.input.BOMInputStream;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Appends the rows of one CSV or JSON Lines input, in constant memory. */
+/** Appends the rows of one CSV or JSON Lines input, and follows changes of the schema. */
 public final class FileImporter {
-    private static final int PREFIX_LENGTH = 64 * 1024;
     private static final int ROWS_PER_POLL = 256;
     private static final long PROGRESS_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final char REPLACEMENT_CHARACTER = 0xfffd;
@@ -29,10 +30,13 @@ public final class FileImporter {
     /** How much of the time lost in a stall a rate-limited import makes up. */
     private static final long MAX_BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-    private final EventFormat format;
+    private final Supplier<SchemaDescriptor> schema;
     private final ImportOptions options;
     private final Listener listener;
     private final AppendPipeline<Long> pipeline;
+    private final SourcePath timeSource;
+    private final @Nullable DerivedIds derivedIds;
+    private EventFormat format;
     private long nextRowNanos = System.nanoTime();
     private long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
 
@@ -47,29 +51,35 @@ public final class FileImporter {
 
     public FileImporter(
             Function<Event, CompletableFuture<AppendResult>> appender,
+            Supplier<SchemaDescriptor> schema,
             EventFormat format,
             ImportOptions options,
             Listener listener) {
+        this.schema = schema;
         this.format = format;
         this.options = options;
         this.listener = listener;
         pipeline = new AppendPipeline<>(appender, listener::reportRejection, listener::reportMessage);
         options.sourceNames().keySet().forEach(name -> format.getColumn("--column", name));
+        timeSource = options.getSource("time");
+        derivedIds = options.idColumnNames().isEmpty() ? null : new DerivedIds(format, options.idColumnNames());
     }
 
     /** Returns once every row has a definite outcome. If reading fails, the rows before the failure have one too. */
     public IngestCounts importRows(InputStream input) throws IOException {
-        RowReader reader = openReader(decodeText(input));
+        RowReader reader = new RowReaders(format, options, listener::reportMessage).openReader(input);
         try {
             for (long rowCount = 1; reader.advanceRow(); rowCount++) {
-                pipeline.addInput(reader.getLineNumber(), reader.getRowLength(), () -> readEvent(reader));
+                followSchema(reader);
+                pipeline.addInput(
+                        reader.getLineNumber(), reader.getRowLength(), () -> format.createEvent(readValues(reader)));
                 if (rowCount % ROWS_PER_POLL == 0) {
                     pipeline.processOutcomes();
                     reportProgressIfDue();
                 }
                 waitForCapacity();
             }
-        } catch (IOException exception) {
+        } catch (IOException | IllegalArgumentException exception) {
             throw new IOException(
                     "%s; the import stopped there, after %s"
                             .formatted(exception.getMessage(), drainPipeline().formatCounts()),
@@ -78,58 +88,47 @@ public final class FileImporter {
         return drainPipeline();
     }
 
-    private BufferedReader decodeText(InputStream input) throws IOException {
-        BOMInputStream bytes = BOMInputStream.builder()
-                .setInputStream(input)
-                .setByteOrderMarks(
-                        ByteOrderMark.UTF_8,
-                        ByteOrderMark.UTF_16LE,
-                        ByteOrderMark.UTF_16BE,
-                        ByteOrderMark.UTF_32LE,
-                        ByteOrderMark.UTF_32BE)
-                .get();
-        Charset encoding = bytes.hasBOM() ? Charset.forName(bytes.getBOMCharsetName()) : options.encoding();
-        return new BufferedReader(new InputStreamReader(bytes, encoding), PREFIX_LENGTH);
+    /** Returns the values of the first rows by column name, without those of sensitive fields, and sends nothing. */
+    public List<Map<String, Object>> previewRows(InputStream input, int maxRowCount) throws IOException {
+        RowReader reader = new RowReaders(format, options, listener::reportMessage).openReader(input);
+        List<Map<String, Object>> rows = new ArrayList<>();
+        for (int rowCount = 0; rowCount < maxRowCount && reader.advanceRow(); rowCount++) {
+            try {
+                rows.add(describeValues(readValues(reader)));
+            } catch (VelocityException rejection) {
+                listener.reportRejection(reader.getLineNumber(), rejection);
+            }
+        }
+        return rows;
     }
 
-    private RowReader openReader(BufferedReader text) throws IOException {
-        char[] characters = new char[PREFIX_LENGTH];
-        text.mark(PREFIX_LENGTH + 1);
-        String prefix = new String(characters, 0, IOUtils.read(text, characters));
-        text.reset();
-        if (prefix.indexOf(0) >= 0 && prefix.indexOf(0) < 16) {
-            throw new IllegalArgumentException(
-                    "the input is not %s text; save a workbook as CSV, decompress an archive, or set --encoding (such as UTF-16LE)"
-                            .formatted(options.encoding()));
+    private Map<String, Object> describeValues(@Nullable Object[] values) {
+        Map<String, Object> row = new LinkedHashMap<>();
+        for (int column = 0; column < values.length; column++) {
+            SchemaDescriptor.Field field = format.getField(column);
+            Object value = values[column];
+            if (value instanceof Long millis && field.type() == SchemaDescriptor.FieldType.TIMESTAMP) {
+                row.put(field.name(), Instant.ofEpochMilli(millis).toString());
+            } else if (value != null) {
+                row.put(field.name(), field.sensitive() ? "(sensitive)" : value);
+            } else if (field.required()) {
+                throw EventFormat.createInputError(field.name() + " is required");
+            }
         }
-        if (prefix.isEmpty()) {
-            listener.reportMessage("the input is empty");
-        }
-        if (prefix.stripLeading().startsWith("{") || prefix.isBlank()) {
-            return new JsonLinesReader(text, format, options);
-        }
-        CsvHeader header = CsvHeader.findHeader(prefix, format, options);
-        if (header == null && prefix.lines().limit(CsvHeader.MAX_LINE_NUMBER).anyMatch(line -> line.startsWith("{"))) {
-            return new JsonLinesReader(text, format, options);
-        }
-        if (header == null) {
-            throw new IllegalArgumentException(
-                    prefix.stripLeading().startsWith("[")
-                            ? "the input is a JSON array; convert it to JSON Lines, such as with jq -c '.[]'"
-                            : "the first %d lines have no JSON object, and no CSV header with the columns %s; for other column names, set --column FIELD=NAME"
-                                    .formatted(CsvHeader.MAX_LINE_NUMBER, format.getColumnNames()));
-        }
-        header.validateColumns(format, options);
-        if (header.lineNumber() > 1) {
-            listener.reportMessage(
-                    "the header is on line %d; the lines above it are skipped".formatted(header.lineNumber()));
-        }
-        return new CsvRowReader(text, header, options);
+        return row;
     }
 
-    private Event readEvent(RowReader reader) {
-        @Nullable String[] row = format.createRow();
-        reader.readRow(row);
+    private void followSchema(RowReader reader) {
+        EventFormat newest = format.withSchema(schema.get());
+        if (!newest.equals(format)) {
+            format = newest;
+            reader.bindColumns(format);
+            listener.reportMessage("from line %s on, %s".formatted(reader.getLineNumber(), format.describeSchema()));
+        }
+    }
+
+    private @Nullable Object[] readValues(RowReader reader) {
+        @Nullable String[] row = reader.readRow();
         for (int column = 0; column < row.length; column++) {
             String value = row[column];
             if (value != null && value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
@@ -137,7 +136,12 @@ public final class FileImporter {
                         .formatted(format.getColumnNames().get(column), options.encoding()));
             }
         }
-        return format.createEvent(row, EventFormat.NO_TIME);
+        timeSource.requireTime(row[EventFormat.TIME_COLUMN]);
+        @Nullable Object[] values = format.parseRow(row, reader instanceof CsvRowReader);
+        if (derivedIds != null) {
+            values[EventFormat.ID_COLUMN] = derivedIds.createId(values);
+        }
+        return values;
     }
 
     private void waitForCapacity() {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.ingest.file;
 
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.JsonMapping;
+import com.nivaro.velocity.ingest.TextFormat;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.List;
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
 /** Reads one JSON object per line. Unlike {@code BufferedReader.readLine}, it bounds the length of a line. */
 final class JsonLinesReader implements RowReader {
     private final Reader input;
-    private final JsonMapping mapping;
+    private final ImportOptions options;
     private final char[] buffer = new char[MAX_ROW_LENGTH];
+    private EventFormat format;
+    private JsonMapping mapping;
     private int startIndex;
     private int endIndex;
     private long lineNumber;
@@ -19,11 +22,22 @@ final class JsonLinesReader implements RowReader {
 
     JsonLinesReader(Reader input, EventFormat format, ImportOptions options) {
         this.input = input;
-        mapping = new JsonMapping(options.ignoresUnknownColumns());
+        this.options = options;
+        bindColumns(format);
+    }
+
+    @Override
+    public void bindColumns(EventFormat newFormat) {
+        format = newFormat;
+        mapping = new JsonMapping(format, options.ignoresUnknownColumns());
         List<String> columnNames = format.getColumnNames();
         for (int column = 0; column < columnNames.size(); column++) {
-            mapping.addMember(options.getSourceName(columnNames.get(column)), column);
+            mapping.addMember(options.getSource(columnNames.get(column)).path(), column);
         }
+    }
+
+    boolean hasSeenMember(int column) {
+        return mapping.hasSeenMember(column);
     }
 
     @Override
@@ -47,8 +61,10 @@ final class JsonLinesReader implements RowReader {
     }
 
     @Override
-    public void readRow(@Nullable String[] row) {
+    public @Nullable String[] readRow() {
+        @Nullable String[] row = format.createRow();
         mapping.readRow(line, row);
+        return row;
     }
 
     private boolean readLine() throws IOException {
@@ -59,7 +75,8 @@ final class JsonLinesReader implements RowReader {
                 break;
             }
         }
-        line = new String(buffer, startIndex, length).stripTrailing();
+        // Concatenated files repeat their byte order mark.
+        line = TextFormat.stripSpaces(new String(buffer, startIndex, length));
         startIndex += length;
         return length > 0;
     }

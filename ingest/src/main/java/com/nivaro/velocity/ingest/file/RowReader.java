@@ -1,5 +1,6 @@
 package com.nivaro.velocity.ingest.file;
 
+import com.nivaro.velocity.ingest.EventFormat;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +17,10 @@ interface RowReader {
 
     int getRowLength();
 
-    /** Fills the columns of {@code row}, or throws {@code VelocityException} if the current row is invalid. */
-    void readRow(@Nullable String[] row);
+    /** Reads the columns of {@code format} from now on. */
+    void bindColumns(EventFormat format);
+
+    /** Returns the text of each column, or throws {@code VelocityException} if the current row is invalid. */
+    @Nullable
+    String[] readRow();
 }

@@ -69,7 +69,8 @@ public final class PlausibleTimes {
         }
     }
 
-    private static boolean isCompactTime(long number) {
+    /** Returns whether the digits of {@code number} are a valid yyyyMMddHHmm or yyyyMMddHHmmss. */
+    public static boolean isCompactTime(long number) {
         String digits = Long.toString(number);
         try {
             return digits.matches("(19|20)[0-9]{10}([0-9]{2})?")

@@ -1,0 +1,85 @@
+package com.nivaro.velocity.ingest;
+
+import static com.nivaro.velocity.ingest.EventFormat.createInputError;
+
+import java.math.BigDecimal;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Converts text to an {@code int}. An amount is scaled exactly, and is never rounded.
+ *
+ * @param decimalsByName for each field that is written in major units, its number of decimal places
+ * @param decimalSeparator of those fields; the other of '.' and ',' can group their digits
+ */
+public record IntegerFormat(Map<String, Integer> decimalsByName, char decimalSeparator) {
+    public static final IntegerFormat DEFAULTS = new IntegerFormat(Map.of(), '.');
+
+    private static final int MAX_DECIMALS = 18;
+    private static final Pattern FORMATTED_NUMBER = Pattern.compile("[0-9][.,'’\\h][0-9]");
+    private static final Pattern CURRENCY_SYMBOL = Pattern.compile("(?<=^|^[-+(])\\p{Sc}\\h?|\\h?\\p{Sc}(?=\\)?$)");
+    private static final Pattern POINT_AMOUNT = compileAmount("\\.", ",");
+    private static final Pattern COMMA_AMOUNT = compileAmount(",", ".");
+
+    public IntegerFormat {
+        if (decimalSeparator != '.' && decimalSeparator != ',') {
+            throw new IllegalArgumentException("--decimal-separator must be '.' or ','");
+        }
+        if (decimalsByName.values().stream().anyMatch(decimals -> decimals < 0 || decimals > MAX_DECIMALS)) {
+            throw new IllegalArgumentException("--decimals must be from 0 to " + MAX_DECIMALS);
+        }
+    }
+
+    /** Returns whether {@code text} has a separator between digits that no option explains. */
+    boolean lacksDecimalsOption(String name, String text) {
+        return !decimalsByName.containsKey(name)
+                && FORMATTED_NUMBER.matcher(text).find();
+    }
+
+    static String describeDecimalsOption(String name) {
+        return ("%s has a decimal or thousands separator, but its type is int; write only digits, in minor units (2500 for 25.00),"
+                        + " or ingest with --decimals %s=2, and with --decimal-separator , for 25,00")
+                .formatted(name, name);
+    }
+
+    long parseInteger(String name, String text) {
+        Integer decimals = decimalsByName.get(name);
+        try {
+            return decimals == null ? Long.parseLong(text) : parseAmount(name, text, decimals);
+        } catch (NumberFormatException | ArithmeticException _) {
+            throw createInputError(
+                    lacksDecimalsOption(name, text)
+                            ? describeDecimalsOption(name)
+                            : name + " must be a 64-bit integer, without a unit; a currency symbol needs --decimals");
+        }
+    }
+
+    private long parseAmount(String name, String text, int decimals) {
+        String number = CURRENCY_SYMBOL.matcher(text).replaceFirst("").replace('−', '-');
+        // Accountants write a negative amount in parentheses.
+        if (number.startsWith("(") && number.endsWith(")")) {
+            number = "-" + number.substring(1, number.length() - 1);
+        }
+        Matcher amount = (decimalSeparator == '.' ? POINT_AMOUNT : COMMA_AMOUNT).matcher(number);
+        if (!amount.matches()) {
+            throw createInputError("%s is not an amount with the decimal separator '%s'; check --decimal-separator"
+                    .formatted(name, decimalSeparator));
+        }
+        String fraction = amount.group("fraction") == null ? "" : amount.group("fraction");
+        BigDecimal value = new BigDecimal(amount.group("whole").replaceAll("[^-0-9]", "") + "." + fraction);
+        // Three digits after the separator, as in 1.200, are more probably thousands.
+        if (value.stripTrailingZeros().scale() > decimals || (fraction.length() == 3 && decimals < 3)) {
+            throw createInputError("%s has more than %s decimal places; check --decimals and --decimal-separator"
+                    .formatted(name, decimals));
+        }
+        return value.movePointRight(decimals).longValueExact();
+    }
+
+    private static Pattern compileAmount(String decimalSeparator, String groupSeparator) {
+        return Pattern.compile(
+                "(?<whole>[-+]?([0-9]{0,30}|[1-9][0-9]{0,2}(G[0-9]{2,3}){0,9}G[0-9]{3}))(D(?<fraction>[0-9]{1,30}))?"
+                        .replace("G", "[" + groupSeparator + "'’\\h]")
+                        .replace("D", decimalSeparator));
+    }
+}
