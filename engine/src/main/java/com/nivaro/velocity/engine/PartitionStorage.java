@@ -33,6 +33,9 @@ public interface PartitionStorage {
      */
     void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback);
 
+    /** Returns whether damage has been found in the checkpoint, until {@link #fetchCheckpoint} replaces it. */
+    boolean hasDamage();
+
     /** Returns null if the files are not on a real disk, and so cannot be backed up. */
     default @Nullable BackupStorage findBackupStorage() {
         return null;

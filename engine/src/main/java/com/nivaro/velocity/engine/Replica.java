@@ -323,7 +323,12 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     @Override
-    public void onTargetChanged() {
+    public boolean hasDamagedCheckpoint() {
+        return storage.hasDamage();
+    }
+
+    @Override
+    public void onCheckpointNeeded() {
         checkpointer.requestCheckpoint();
     }
 

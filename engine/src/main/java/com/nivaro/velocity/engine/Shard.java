@@ -293,6 +293,15 @@ public final class Shard implements AutoCloseable {
         replicas.forEach(replica -> replica.getRaft().setShuttingDown());
     }
 
+    /** The last step of a shutdown; see {@code RaftReplica.prepareReboot}. Repeat the call until it returns true. */
+    public boolean prepareReboot() {
+        boolean isPrepared = true;
+        for (Replica replica : replicas) {
+            isPrepared &= replica.getRaft().prepareReboot();
+        }
+        return isPrepared;
+    }
+
     public boolean ownsPartitions() {
         return replicas.stream().anyMatch(replica -> replica.getRaft().isOwner());
     }

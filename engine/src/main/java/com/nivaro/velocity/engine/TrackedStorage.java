@@ -29,6 +29,11 @@ final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
+    public boolean hasDamage() {
+        return storage.hasDamage();
+    }
+
+    @Override
     public boolean[] queryRecordFilter(List<byte[]> keys) {
         return storage.queryRecordFilter(keys);
     }

@@ -5,7 +5,7 @@ public record Hello(Role role, int shardIndex) {
     public static final int PROTOCOL_VERSION = 1;
 
     /** Messages between nodes change without affecting clients. */
-    private static final int PEER_PROTOCOL_VERSION = 4;
+    private static final int PEER_PROTOCOL_VERSION = 5;
 
     private static final int MAGIC = 0x594C4556;
 

@@ -38,17 +38,12 @@ final class CheckpointSources {
                 .map(Member::zone)
                 .toList();
         Stream<Integer> reachableIds = membership.voters().stream()
-                .filter(voter -> voter.nodeId() != context.nodeId && isResponsive(voter.nodeId()))
+                .filter(voter -> voter.nodeId() != context.nodeId && context.isResponsive(voter.nodeId()))
                 .sorted(Comparator.comparing((Member voter) -> !ownZones.contains(voter.zone()))
                         .thenComparing(voter -> voter.nodeId() == context.getOwnerNodeId()))
                 .map(Member::nodeId);
         List<Integer> sourceIds =
                 Stream.concat(reachableIds, Stream.of(peerId)).distinct().toList();
         return sourceIds.get(failureCount / FAILURES_PER_SOURCE % sourceIds.size());
-    }
-
-    /** The link to a hung process stays writable, and each fetch from it would last until the transfer's timeout. */
-    private boolean isResponsive(int nodeId) {
-        return context.host.isWritable(nodeId) && context.host.isReachable(nodeId);
     }
 }

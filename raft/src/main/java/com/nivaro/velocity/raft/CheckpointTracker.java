@@ -22,6 +22,10 @@ final class CheckpointTracker {
         this.options = options;
     }
 
+    long getCheckpointIndex() {
+        return checkpointIndex;
+    }
+
     long getPeerNeededIndex() {
         return peerNeededIndex;
     }

@@ -127,10 +127,6 @@ final class Configuration {
         return majorityByMask[mask];
     }
 
-    boolean isMajorityOfEitherHalf(int mask) {
-        return !holdsInEachHalf(mask, (subset, half) -> !isMajorityOf(subset, half));
-    }
-
     /** Returns whether {@code mask} is in each half a majority that spans two zones, unless the half has only one. */
     boolean isCommitQuorum(int mask) {
         return commitQuorumByMask[mask];

@@ -25,6 +25,9 @@ public interface LogStorage {
      */
     void setVerified(boolean verified);
 
+    /** Records in the marker, instead, that the disk is current but that the next start must ask {@code peerId} first. */
+    void setSuspended(int peerId);
+
     /**
      * Reads consecutive durable entries from {@code firstIndex} in the background: at least one, and then as many as
      * fit {@code maxBytes}. The result is empty if that entry is no longer stored or is unreadable.

@@ -21,11 +21,15 @@ sealed interface Message {
                         epoch, reader.readBoolean(), reader.readLong(), reader.readVarInt(), LogPosition.read(reader));
             case Vote.TYPE -> new Vote(epoch, reader.readBoolean(), reader.readLong());
             case EpochNotice.TYPE -> new EpochNotice(epoch);
-            case VerifyRequest.TYPE -> new VerifyRequest(epoch, reader.readLong());
+            case VerifyRequest.TYPE -> new VerifyRequest(epoch, reader.readLong(), reader.readLong());
             case VerifyResponse.TYPE -> VerifyResponse.read(epoch, reader);
             case CopyRequest.TYPE -> new CopyRequest(epoch, LogPosition.read(reader));
             case CopyResponse.TYPE ->
                 new CopyResponse(epoch, LogPosition.read(reader), readNumber(reader), EntryBatch.read(reader, epoch));
+            case CertificateRequest.TYPE -> new CertificateRequest(epoch, reader.readLong());
+            case CertificateResponse.TYPE -> new CertificateResponse(epoch, reader.readLong(), reader.readLong());
+            case RepairRequest.TYPE -> new RepairRequest(epoch, readNumber(reader));
+            case RepairGrant.TYPE -> new RepairGrant(epoch, readNumber(reader));
             default -> throw new MalformedDataException("raft message type=%d is unknown".formatted(type));
         };
         reader.requireEnd();
@@ -206,49 +210,64 @@ sealed interface Message {
         }
     }
 
-    /** From an unverified replica; the nonce is its incarnation. */
-    record VerifyRequest(long epoch, long nonce) implements Message {
+    /** From an unverified replica; the nonce is its incarnation, and the certificate that of its hard state. */
+    record VerifyRequest(long epoch, long nonce, long certificate) implements Message {
         static final int TYPE = 6;
 
         @Override
         public void write(ByteWriter writer) {
-            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce);
+            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce).writeLong(certificate);
         }
     }
 
     /**
      * The sender's state when it saw {@code nonce}, sent once that state is durable.
      *
-     * @param isLearner whether the sender is the owner and has proven that the requester is not a voter
      * @param completedVersion of the sender's {@link Membership}, as is {@code targetVersion}
+     * @param required what the requester's log must reach: {@code last}, or more if the sender still recovers a lost disk
      */
     record VerifyResponse(
             long epoch,
             long nonce,
-            boolean isLost,
-            boolean isLearner,
+            int flags,
             long completedVersion,
             long targetVersion,
-            LogPosition last)
+            LogPosition last,
+            LogPosition required)
             implements Message {
         static final int TYPE = 7;
+
+        static final int VERIFIED = 1;
+
+        /** The sender's disk is lost, and it does not know how much it has acknowledged. */
+        static final int LOST = 2;
+
+        /** The sender is the owner, and has proven that the requester is not a voter. */
+        static final int LEARNER = 4;
+
+        /** The sender confirms the request's certificate. */
+        static final int CERTIFIED = 8;
 
         static VerifyResponse read(long epoch, ByteReader reader) {
             return new VerifyResponse(
                     epoch,
                     reader.readLong(),
-                    reader.readBoolean(),
-                    reader.readBoolean(),
+                    reader.readByte(),
                     readNumber(reader),
                     readNumber(reader),
+                    LogPosition.read(reader),
                     LogPosition.read(reader));
+        }
+
+        boolean hasFlag(int flag) {
+            return (flags & flag) != 0;
         }
 
         @Override
         public void write(ByteWriter writer) {
-            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce);
-            writer.writeBoolean(isLost).writeBoolean(isLearner);
+            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(nonce).writeByte(flags);
             last.write(writer.writeVarLong(completedVersion).writeVarLong(targetVersion));
+            required.write(writer);
         }
     }
 
@@ -270,6 +289,46 @@ sealed interface Message {
         public void write(ByteWriter writer) {
             last.write(writer.writeByte(TYPE).writeVarLong(epoch));
             batch.write(writer.writeVarLong(missingIndex));
+        }
+    }
+
+    /** From a replica in {@link Suspension}. */
+    record CertificateRequest(long epoch, long incarnation) implements Message {
+        static final int TYPE = 10;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(incarnation);
+        }
+    }
+
+    /** Answers the {@link CertificateRequest} of {@code incarnation}. */
+    record CertificateResponse(long epoch, long incarnation, long certificate) implements Message {
+        static final int TYPE = 11;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeLong(incarnation).writeLong(certificate);
+        }
+    }
+
+    /** From a follower whose checkpoint is damaged, and that needs one at {@code appliedIndex} or later. */
+    record RepairRequest(long epoch, long appliedIndex) implements Message {
+        static final int TYPE = 12;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeVarLong(appliedIndex);
+        }
+    }
+
+    /** Allows a follower to stop applying and to copy the owner's checkpoint, which is at {@code checkpointIndex}. */
+    record RepairGrant(long epoch, long checkpointIndex) implements Message {
+        static final int TYPE = 13;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch).writeVarLong(checkpointIndex);
         }
     }
 }

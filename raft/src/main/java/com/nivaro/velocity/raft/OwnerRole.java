@@ -2,6 +2,7 @@ package com.nivaro.velocity.raft;
 
 import com.nivaro.velocity.raft.Message.Acknowledgement;
 import com.nivaro.velocity.raft.Message.Append;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The owner of one epoch: it replicates entries, commits them, proves freshness rounds and changes the voters. */
@@ -69,6 +70,12 @@ final class OwnerRole {
         }
         long nonceRound = follower.receiveNonce(nonce);
         return follower.getMask() == 0 && isConfigurationCommitted() && provenRound >= nonceRound;
+    }
+
+    /** Returns whether the voters other than {@code nodeId} are all current, and can do without it for a while. */
+    boolean canSpareFollower(int nodeId) {
+        return Arrays.stream(followers)
+                .allMatch(follower -> follower.nodeId == nodeId || follower.getMask() == 0 || follower.canTakeOver());
     }
 
     String describeMembershipChange() {

@@ -54,6 +54,8 @@ final class OwnershipPenalty {
         isNodeCatchingUp = context.host.isNodeCatchingUp();
         currentValue = context.host.isShortOfResources() ? SHORTAGE : 0;
         currentValue |= context.host.hasUnreachableSource() ? UNREACHABLE_PEER : 0;
+        // Not a shortage, which two replicas can cancel: repairs need the intact replica as their owner.
+        currentValue |= context.host.hasDamagedCheckpoint() ? UNREACHABLE_PEER : 0;
         for (int voterId : context.getConfiguration().getVoterIds()) {
             currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }

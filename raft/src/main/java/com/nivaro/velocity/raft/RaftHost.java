@@ -52,6 +52,11 @@ public interface RaftHost {
      */
     void fetchCheckpoint(int sourceNodeId);
 
-    /** Reports that a learner may soon copy a checkpoint from this replica, and needs one as recent as the owner's. */
-    default void onTargetChanged() {}
+    /** Returns whether the stored checkpoint is damaged, until {@link #fetchCheckpoint} has replaced it. */
+    default boolean hasDamagedCheckpoint() {
+        return false;
+    }
+
+    /** Reports that a peer may soon copy a checkpoint from this replica, and needs one of everything applied so far. */
+    default void onCheckpointNeeded() {}
 }

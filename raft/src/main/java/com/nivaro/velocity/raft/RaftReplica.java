@@ -6,9 +6,13 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.raft.Message.Acknowledgement;
 import com.nivaro.velocity.raft.Message.Append;
+import com.nivaro.velocity.raft.Message.CertificateRequest;
+import com.nivaro.velocity.raft.Message.CertificateResponse;
 import com.nivaro.velocity.raft.Message.CopyRequest;
 import com.nivaro.velocity.raft.Message.CopyResponse;
 import com.nivaro.velocity.raft.Message.EpochNotice;
+import com.nivaro.velocity.raft.Message.RepairGrant;
+import com.nivaro.velocity.raft.Message.RepairRequest;
 import com.nivaro.velocity.raft.Message.VerifyRequest;
 import com.nivaro.velocity.raft.Message.VerifyResponse;
 import com.nivaro.velocity.raft.Message.Vote;
@@ -35,6 +39,9 @@ public final class RaftReplica {
     private final Handover handover;
     private final Verification verification;
     private final LogCopy logCopy;
+    private final RebootCertificates certificates;
+    private final CheckpointRepair repair;
+    private @Nullable Suspension suspension;
     private FollowerRole follower;
     private @Nullable OwnerRole owner;
     private long lastApplyNanos;
@@ -58,6 +65,8 @@ public final class RaftReplica {
         handover = new Handover(context);
         verification = new Verification(context);
         logCopy = new LogCopy(context);
+        certificates = new RebootCertificates(context);
+        repair = new CheckpointRepair(context);
         follower = new FollowerRole(context);
     }
 
@@ -68,10 +77,15 @@ public final class RaftReplica {
         }
         Message message = Message.read(body);
         beginInput(nowNanos);
+        if (suspension != null) {
+            if (message instanceof CertificateResponse response) {
+                suspension.receiveResponse(fromNodeId, response);
+            }
+            return;
+        }
         if (message.epoch() > getEpoch()) {
             boolean isFenced = owner != null && message instanceof VerifyRequest;
-            context.saveHardState(new HardState(
-                    message.epoch(), NO_NODE, context.getHardState().isLost()));
+            context.saveHardState(context.getHardState().withEpoch(message.epoch()));
             becomeFollower();
             if (isFenced) {
                 election.expireTimeout();
@@ -88,8 +102,15 @@ public final class RaftReplica {
             case VoteRequest request when isCurrent -> election.receiveVoteRequest(fromNodeId, request);
             case Vote vote when isCurrent -> election.receiveVote(fromNodeId, vote);
             case Append _, VoteRequest _ -> context.send(fromNodeId, new EpochNotice(getEpoch()));
-            case Vote _, EpochNotice _ -> {}
-            case VerifyRequest request -> answerNonce(fromNodeId, request.nonce());
+            case RepairRequest request -> {
+                if (owner != null && owner.canSpareFollower(fromNodeId)) {
+                    repair.grantRepair(fromNodeId, request);
+                }
+            }
+            case RepairGrant grant when isCurrent -> repair.receiveGrant(fromNodeId, grant);
+            case Vote _, EpochNotice _, CertificateResponse _, RepairGrant _ -> {}
+            case CertificateRequest request -> certificates.issueCertificate(fromNodeId, request.incarnation());
+            case VerifyRequest request -> answerNonce(fromNodeId, request);
             case VerifyResponse response -> verification.receiveResponse(fromNodeId, response);
             case CopyRequest request -> logCopy.receiveRequest(fromNodeId, request);
             case CopyResponse response -> {
@@ -127,6 +148,10 @@ public final class RaftReplica {
         context.penalty.updateValues();
         deadlineNanos = nowNanos + context.options.heartbeatNanos();
 
+        if (suspension != null) {
+            suspension.poll();
+            return deadlineNanos;
+        }
         if (!context.isVerified) {
             pollVerification();
         }
@@ -141,6 +166,7 @@ public final class RaftReplica {
             lowerDeadline(owner.sendAppends());
         } else if (getOwnerNodeId() != NO_NODE) {
             follower.sendAcknowledgement(getOwnerNodeId());
+            repair.poll();
         }
         if (getOwnerNodeId() != NO_NODE && !follower.hasDiverged()) {
             lowerDeadline(context.rounds.getDeadlineNanos());
@@ -237,6 +263,9 @@ public final class RaftReplica {
             return "this replica holds entries that were given up by `velocity node accept-data-loss`; "
                     + "stop the node, empty its data directory and start it again";
         }
+        if (suspension != null) {
+            return "the node is stopping";
+        }
         if (context.checkpoints.isFetching()) {
             return "copying a checkpoint from another replica";
         }
@@ -246,6 +275,9 @@ public final class RaftReplica {
         if (context.writes.isStalled()) {
             return "a log write has waited more than %d ms for fsync"
                     .formatted(context.options.diskTimeoutNanos() / 1_000_000);
+        }
+        if (context.host.hasDamagedCheckpoint()) {
+            return "the checkpoint is damaged; it is copied again once both other replicas are current and one is intact";
         }
         if (owner != null) {
             return owner.describeMembershipChange();
@@ -284,7 +316,7 @@ public final class RaftReplica {
 
     /** Returns the lowest index of a checkpoint from which the requested fetch can continue with the log. */
     public long getMinimumFetchIndex() {
-        return Math.max(log.getAppliedIndex() + 1, context.checkpoints.getMinimumFetchIndex());
+        return context.checkpoints.getMinimumFetchIndex();
     }
 
     /** Completes {@link RaftHost#fetchCheckpoint}: the checkpoint is durable, and the state is now at {@code point}. */
@@ -292,8 +324,7 @@ public final class RaftReplica {
         beginInput(nowNanos);
         context.checkpoints.finishFetch(context.activeNanos);
         if (point.epoch() > getEpoch()) {
-            context.saveHardState(
-                    new HardState(point.epoch(), NO_NODE, context.getHardState().isLost()));
+            context.saveHardState(context.getHardState().withEpoch(point.epoch()));
             becomeFollower();
         }
         log.installCheckpoint(point);
@@ -314,7 +345,7 @@ public final class RaftReplica {
     public void setMembership(Membership membership) {
         if (!membership.isOlderThan(context.getMembership())) {
             if (membership.targetVersion() > context.getMembership().targetVersion()) {
-                context.host.onTargetChanged();
+                context.host.onCheckpointNeeded();
             }
             context.setMembership(membership);
             if (owner != null) {
@@ -341,6 +372,20 @@ public final class RaftReplica {
     public void setShuttingDown() {
         context.isShuttingDown = true;
         context.requestPoll();
+    }
+
+    /**
+     * The last step of a shutdown. If only one other voter is reachable, the replica ends all activity and obtains a
+     * certificate, with which that voter alone verifies it after a reboot. Repeat the call until it returns true.
+     */
+    public boolean prepareReboot() {
+        int peerId = Suspension.findPeer(context);
+        if (peerId != NO_NODE) {
+            becomeFollower();
+            suspension = new Suspension(context, peerId);
+            context.requestPoll();
+        }
+        return suspension == null || suspension.isSettled();
     }
 
     /** The operator's command: verification proceeds with the replicas that answer, even if some have lost data. */
@@ -383,21 +428,12 @@ public final class RaftReplica {
         }
     }
 
-    private void answerNonce(int peerId, long nonce) {
+    private void answerNonce(int peerId, VerifyRequest request) {
         election.excludeVoter(peerId);
         context.recordNonce(peerId);
-        boolean isLearner = owner != null && owner.receiveNonce(peerId, nonce);
-        Membership membership = context.getMembership();
-        context.sendWhenDurable(
-                peerId,
-                new VerifyResponse(
-                        getEpoch(),
-                        nonce,
-                        context.getHardState().isLost(),
-                        isLearner,
-                        membership.completedVersion(),
-                        membership.targetVersion(),
-                        log.getLastPosition()));
+        int flags = (owner != null && owner.receiveNonce(peerId, request.nonce()) ? VerifyResponse.LEARNER : 0)
+                | (certificates.confirmCertificate(peerId, request) ? VerifyResponse.CERTIFIED : 0);
+        context.sendWhenDurable(peerId, verification.createResponse(request.nonce(), flags));
     }
 
     private boolean isCopyingLog() {
@@ -445,7 +481,9 @@ public final class RaftReplica {
         long remainingBytes =
                 isCatchingUp ? limits.getCatchUpApplyBytes(context.nowNanos - lastApplyNanos) : limits.applyBytes();
         lastApplyNanos = context.nowNanos;
-        while (log.getAppliedIndex() < log.getCommitIndex() && !context.checkpoints.isFetching()) {
+        while (log.getAppliedIndex() < log.getCommitIndex()
+                && !context.checkpoints.isFetching()
+                && !repair.holdsGrant()) {
             if (remainingBytes <= 0) {
                 context.requestPoll();
                 break;

@@ -28,6 +28,9 @@ final class ReplicaContext {
     /** Distinguishes this start of the replica from every other. */
     final long incarnation;
 
+    /** The peer whose answer alone verifies this start, because the marker of a {@link Suspension} has survived. */
+    final int suspensionPeerId;
+
     /** The monotonic time of the current call. */
     long nowNanos;
 
@@ -70,7 +73,10 @@ final class ReplicaContext {
         hardState = HardState.decode(recovered.hardState());
         boolean isLost = hardState.isLost() || recovered.condition() == RecoveredLog.Condition.LOST;
         isVerified = !isLost && recovered.condition() == RecoveredLog.Condition.VERIFIED;
-        storage.setVerified(isVerified);
+        suspensionPeerId = isLost ? NO_NODE : recovered.suspensionPeerId();
+        if (suspensionPeerId == NO_NODE) {
+            storage.setVerified(isVerified);
+        }
         long loggedEpoch = recovered.entries().isEmpty()
                 ? checkpoint.epoch()
                 : Math.max(checkpoint.epoch(), recovered.entries().getLast().epoch());
@@ -166,6 +172,11 @@ final class ReplicaContext {
             rounds.expedite(nowNanos);
             host.onOwnerChanged(newOwnerNodeId, getEpoch());
         }
+    }
+
+    /** The link to a hung process stays writable, so both conditions are needed. */
+    boolean isResponsive(int peerId) {
+        return host.isWritable(peerId) && host.isReachable(peerId);
     }
 
     /** Returns whether this replica may become the owner. */

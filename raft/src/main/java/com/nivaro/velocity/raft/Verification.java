@@ -13,9 +13,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * Proves that a replica whose disk may be old, empty or damaged has recovered everything it once acknowledged.
  *
- * <p>A voter needs an answer to a fresh nonce from every other voter, a durable log at least as up to date as the best
- * reported, and no majority of lost disks. A learner needs only the answer and the log of a
- * confirmed owner. See {@code journal/disk-verification.md} and {@code journal/membership.md}.
+ * <p>A voter needs an answer to a fresh nonce from every other voter, and a durable log at least as up to date as the best
+ * reported. Any unverified disk may be an old copy, so a lost replica counts only the answers of verified peers, and its
+ * own answer counts only once it has them all. A learner needs only the answer and the log of a confirmed owner, and a
+ * replica that stopped in {@link Suspension} only the answer of its peer. See {@code journal/disk-verification.md} and
+ * {@code journal/membership.md}.
  */
 final class Verification {
     private static final String COMMAND = "`velocity node accept-data-loss`";
@@ -49,17 +51,50 @@ final class Verification {
         if (response.nonce() != context.incarnation || response.epoch() < fenceEpoch) {
             return;
         }
+        if (!context.getHardState().isLost()
+                && (response.hasFlag(VerifyResponse.CERTIFIED) || peerId == context.suspensionPeerId)) {
+            isProven = true;
+        }
         completedVersion = Math.max(completedVersion, response.completedVersion());
-        if (response.isLearner() && learnerTarget == null) {
+        if (response.hasFlag(VerifyResponse.LEARNER) && learnerTarget == null) {
             learnerTarget = response.last();
         }
         // Any one answer per peer is a valid proof, but only as a whole. The lowest is kept, so that the target does
-        // not move under load; that of a lost disk is replaced, so that the peer's recovery is noticed.
+        // not move under load; one that does not count is replaced, so that the peer's recovery is noticed.
         Peer peer = peers.get(peerId);
         VerifyResponse kept = peer == null ? response : peer.answer();
-        boolean isReplaced =
-                kept.isLost() || kept.epoch() < fenceEpoch || kept.last().isAfter(response.last());
+        boolean isReplaced = !isEvidence(kept)
+                || kept.epoch() < fenceEpoch
+                || (isEvidence(response) && kept.required().isAfter(response.required()));
         peers.put(peerId, new Peer(isReplaced ? response : kept, response.last(), context.activeNanos));
+    }
+
+    /** Returns this replica's answer to a peer's {@code nonce}, with {@code flags} and those of its own state. */
+    VerifyResponse createResponse(long nonce, int flags) {
+        int stateFlag = context.isVerified ? VerifyResponse.VERIFIED : 0;
+        LogPosition required = log.getLastPosition();
+        if (context.getHardState().isLost()) {
+            // The answers of all verified peers bound everything that this replica has acknowledged.
+            boolean hasBound = context.getOwnMask() != 0
+                    && listSilentVoters().isEmpty()
+                    && !lacksEvidence()
+                    && !mayHaveOtherCandidates();
+            stateFlag = hasBound ? 0 : VerifyResponse.LOST;
+            for (Peer peer : hasBound ? listVoterPeers() : List.<Peer>of()) {
+                required = peer.answer().required().isAfter(required)
+                        ? peer.answer().required()
+                        : required;
+            }
+        }
+        Membership membership = context.getMembership();
+        return new VerifyResponse(
+                context.getEpoch(),
+                nonce,
+                flags | stateFlag,
+                membership.completedVersion(),
+                membership.targetVersion(),
+                log.getLastPosition(),
+                required);
     }
 
     /** Proceeds with the peers that are answering, even if acknowledged entries may be missing from all of them. */
@@ -96,7 +131,10 @@ final class Verification {
                 startFence();
             } else if (listVoterAnswers().stream().allMatch(answer -> answer.epoch() >= fenceEpoch)) {
                 // If entries may be lost, a new timeline skips the epochs that only silent or lost voters have seen.
-                boolean mayHaveLostEntries = !listSilentVoters().isEmpty() || hasLostMajority() || isSuperseded();
+                boolean mayHaveLostEntries = !listSilentVoters().isEmpty()
+                        || lacksEvidence()
+                        || isSuperseded()
+                        || isBehind(log.getDurablePosition());
                 completeProof(mayHaveLostEntries ? Timelines.EPOCHS_PER_TIMELINE : 0);
             }
         }
@@ -112,23 +150,32 @@ final class Verification {
                     ? "new replica: waiting for an owner"
                     : "new replica: catching up with the log of node %d".formatted(context.getOwnerNodeId());
         }
-        if (!hasEnoughAnswers()) {
+        int sourceId = findCopySource();
+        boolean lacksSource = sourceId == NO_NODE && (isSuperseded() || isBehind(log.getLastPosition()));
+        List<Integer> silentIds = context.getConfiguration().getVoterIds().stream()
+                .filter(nodeId -> nodeId != context.nodeId
+                        && (!peers.containsKey(nodeId)
+                                || ((lacksSource || lacksEvidence()) && !isAnswering(peers.get(nodeId)))))
+                .toList();
+        if (!silentIds.isEmpty() && !(isDataLossAccepted && hasEnoughAnswers())) {
             return ("waiting for nodes %s to verify that this disk is current; if they are permanently lost, run %s, "
                             + "which may lose acknowledged writes")
-                    .formatted(listSilentVoters(), COMMAND);
+                    .formatted(silentIds, COMMAND);
         }
-        int sourceId = findCopySource();
-        if (!isDataLossAccepted && (hasLostMajority() || (isSuperseded() && sourceId == NO_NODE))) {
-            return ("a majority of replicas have empty or damaged disks, so acknowledged writes may be lost; "
+        if (!isDataLossAccepted && (lacksEvidence() || lacksSource)) {
+            return ("a majority of replicas have empty, damaged or unverifiable disks, so acknowledged writes may be lost; "
                             + "run %s on this node to continue from the best remaining log")
                     .formatted(COMMAND);
         }
-        return sourceId == NO_NODE ? "" : "catching up with the log of node %d".formatted(sourceId);
+        return sourceId == NO_NODE
+                ? "verifying that this disk is current"
+                : "catching up with the log of node %d".formatted(sourceId);
     }
 
     private void sendRequests() {
         retransmitNanos = context.activeNanos + context.options.heartbeatNanos();
-        VerifyRequest request = new VerifyRequest(context.getEpoch(), context.incarnation);
+        VerifyRequest request = new VerifyRequest(
+                context.getEpoch(), context.incarnation, context.getHardState().certificate());
         context.listPeerIds().forEach(peerId -> context.send(peerId, request));
     }
 
@@ -143,8 +190,15 @@ final class Verification {
         return context.getOwnMask() != 0
                 && log.getDurableIndex() >= log.configurations.getLatestIndex()
                 && hasEnoughAnswers()
-                && (isDataLossAccepted || !(hasLostMajority() || isSuperseded()))
-                && listVoterAnswers().stream().noneMatch(answer -> answer.last().isAfter(durable));
+                && (isDataLossAccepted
+                        ? listVoterPeers().stream()
+                                .noneMatch(peer -> peer.answer().required().isAfter(durable)
+                                        && peer.latestPosition().isAfter(durable))
+                        : !(lacksEvidence() || isSuperseded() || isBehind(durable)));
+    }
+
+    private boolean isBehind(LogPosition position) {
+        return listVoterAnswers().stream().anyMatch(answer -> answer.required().isAfter(position));
     }
 
     /** During a change, a voter of the previous or next configuration may hold a forgotten vote or acknowledgement. */
@@ -164,8 +218,7 @@ final class Verification {
     private void startFence() {
         fenceEpoch = context.getEpoch() + 1;
         retransmitNanos = context.activeNanos;
-        context.saveHardState(
-                new HardState(fenceEpoch, NO_NODE, context.getHardState().isLost()));
+        context.saveHardState(context.getHardState().withEpoch(fenceEpoch));
     }
 
     /** Replicas are deleted after a completed change, so the voters of an earlier configuration prove nothing. */
@@ -189,19 +242,24 @@ final class Verification {
                 .toList();
     }
 
-    private List<VerifyResponse> listVoterAnswers() {
+    private List<Peer> listVoterPeers() {
         return peers.entrySet().stream()
                 .filter(entry -> context.getConfiguration().getMask(entry.getKey()) != 0)
-                .map(entry -> entry.getValue().answer())
+                .map(Map.Entry::getValue)
                 .toList();
     }
 
-    private boolean hasLostMajority() {
-        Configuration configuration = context.getConfiguration();
-        int lostMask = context.getHardState().isLost() ? context.getOwnMask() : 0;
-        for (Map.Entry<Integer, Peer> entry : peers.entrySet()) {
-            lostMask |= entry.getValue().answer().isLost() ? configuration.getMask(entry.getKey()) : 0;
-        }
-        return configuration.isMajorityOfEitherHalf(lostMask);
+    private List<VerifyResponse> listVoterAnswers() {
+        return listVoterPeers().stream().map(Peer::answer).toList();
+    }
+
+    private boolean lacksEvidence() {
+        return !listVoterAnswers().stream().allMatch(this::isEvidence);
+    }
+
+    private boolean isEvidence(VerifyResponse answer) {
+        return context.getHardState().isLost()
+                ? answer.hasFlag(VerifyResponse.VERIFIED)
+                : !answer.hasFlag(VerifyResponse.LOST);
     }
 }

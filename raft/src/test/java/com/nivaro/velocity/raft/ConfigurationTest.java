@@ -21,7 +21,6 @@ class ConfigurationTest {
         assertThat(joint.isMajority(getMask(joint, 1, 2))).isFalse();
         assertThat(joint.isMajority(getMask(joint, 4, 2))).isFalse();
         assertThat(joint.isMajority(getMask(joint, 1, 4))).isFalse();
-        assertThat(joint.isMajorityOfEitherHalf(getMask(joint, 1, 2))).isTrue();
     }
 
     @Test

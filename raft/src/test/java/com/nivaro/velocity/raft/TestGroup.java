@@ -22,6 +22,9 @@ final class TestGroup {
     /** Given the sender and the receiver, decides whether a message is lost. */
     BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
 
+    /** Given the receiver, decides whether a message is lost for good. */
+    BiPredicate<Integer, Message> isMessageLost = (_, _) -> false;
+
     long nowNanos;
     long startCount;
     long highestOwnedEpoch;
@@ -115,6 +118,9 @@ final class TestGroup {
     }
 
     void send(int fromNodeId, int toNodeId, byte[] body) {
+        if (isMessageLost.test(toNodeId, Message.read(new ByteReader(body)))) {
+            return;
+        }
         (isLinkCut.test(fromNodeId, toNodeId) ? lostMessages : messages).add(new Envelope(fromNodeId, toNodeId, body));
     }
 

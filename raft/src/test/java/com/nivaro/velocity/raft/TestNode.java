@@ -3,6 +3,7 @@ package com.nivaro.velocity.raft;
 import com.nivaro.velocity.protocol.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -21,6 +22,8 @@ final class TestNode implements RaftHost, LogStorage {
     IntPredicate isPeerReachable = _ -> true;
     long returnOffsetNanos;
     boolean isMarkedVerified;
+    boolean hasDamagedCheckpoint;
+    int suspensionPeerId;
     int storageReadCount;
     long releasedIndex;
     long peerNeededIndex;
@@ -49,7 +52,7 @@ final class TestNode implements RaftHost, LogStorage {
         pendingReads.clear();
         appliedValues.clear();
         RecoveredLog log = new RecoveredLog(
-                hardState, List.copyOf(entries.tailMap(checkpoint.index() + 1).values()), condition);
+                hardState, List.copyOf(entries.tailMap(checkpoint.index() + 1).values()), condition, suspensionPeerId);
         replica = new RaftReplica(
                 id, group.membership, checkpoint, log, this, this, group.options, ++group.startCount, group.nowNanos);
         isRunning = true;
@@ -65,6 +68,24 @@ final class TestNode implements RaftHost, LogStorage {
         entries.clear();
         hardState = new byte[0];
         start(RecoveredLog.Condition.LOST);
+    }
+
+    /** Starts a new process without the marker. */
+    void reboot() {
+        suspensionPeerId = 0;
+        start(RecoveredLog.Condition.UNVERIFIED);
+    }
+
+    /** Returns an action that puts the present disk back, and reboots. */
+    Runnable copyDisk() {
+        Map<Long, LogEntry> copiedEntries = Map.copyOf(entries);
+        byte[] copiedHardState = hardState;
+        return () -> {
+            entries.clear();
+            entries.putAll(copiedEntries);
+            hardState = copiedHardState;
+            reboot();
+        };
     }
 
     byte[] getHardState() {
@@ -158,6 +179,23 @@ final class TestNode implements RaftHost, LogStorage {
     @Override
     public void setVerified(boolean verified) {
         isMarkedVerified = verified;
+        suspensionPeerId = 0;
+    }
+
+    @Override
+    public void setSuspended(int peerId) {
+        isMarkedVerified = false;
+        suspensionPeerId = peerId;
+    }
+
+    @Override
+    public boolean hasDamagedCheckpoint() {
+        return hasDamagedCheckpoint;
+    }
+
+    @Override
+    public void onCheckpointNeeded() {
+        pendingReads.add(() -> replica.onCheckpointDurable(replica.getAppliedIndex()));
     }
 
     @Override

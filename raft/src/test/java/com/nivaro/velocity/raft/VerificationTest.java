@@ -95,6 +95,39 @@ class VerificationTest {
     }
 
     @Test
+    void waitsForTheOperatorWithAnOldAnEmptyAndALaggingDisk() {
+        TestGroup group = TestGroup.startGroup();
+        Runnable oldDisk = group.getNode(1).copyDisk();
+        group.isolateNode(3);
+        group.commitValue(2);
+        oldDisk.run();
+        group.getNode(2).startWithEmptyDisk();
+        group.healLinks();
+        group.runForMillis(3_000);
+        assertThat(group.findOwner()).isEmpty();
+        assertThat(group.getReplica(1).getProblem()).contains("acknowledged writes may be lost", COMMAND);
+
+        group.getReplica(1).acceptDataLoss();
+        group.commitValue(3);
+        group.runForMillis(100);
+        assertThat(group.nodes).allMatch(node -> node.isMarkedVerified && node.appliedValues.equals(List.of(1, 3)));
+    }
+
+    @Test
+    void survivesARebootWhileALostDiskIsStillCatchingUp() {
+        TestGroup group = TestGroup.startGroup();
+        TestNode lostNode = group.getNode(3);
+        lostNode.startWithEmptyDisk();
+        // Only the answers to its nonce reach the lost node.
+        group.isMessageLost = (toNodeId, message) -> toNodeId == 3
+                && !(message instanceof Message.VerifyResponse || message instanceof Message.VerifyRequest);
+        group.runForMillis(100);
+        group.getNode(2).reboot();
+        group.commitValue(2);
+        assertThat(lostNode.isMarkedVerified).isFalse();
+    }
+
+    @Test
     void usesTheSurvivingLogWhenDataLossIsAcceptedBeforeAnyAnswer() {
         TestGroup group = TestGroup.startGroup();
         for (int nodeId = 1; nodeId <= 2; nodeId++) {
@@ -159,7 +192,7 @@ class VerificationTest {
         group.isLinkCut = (from, to) -> from == 3 && group.getReplica(1).getEpoch() > 0;
         group.waitUntil(() -> group.getReplica(2).getEpoch() == 1);
         ByteWriter nonce = new ByteWriter();
-        new Message.VerifyRequest(0, 42).write(nonce);
+        new Message.VerifyRequest(0, 42, HardState.NO_CERTIFICATE).write(nonce);
         group.getReplica(1).receiveMessage(2, new ByteReader(nonce.toByteArray()), group.nowNanos);
 
         group.runForMillis(100);

@@ -1,7 +1,5 @@
 package com.nivaro.velocity.server;
 
-import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -58,6 +56,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,6 +66,7 @@ public final class Node implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Node.class);
 
     private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CERTIFICATE_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration HANDOVER_POLL_INTERVAL = Duration.ofMillis(5);
 
     /** After the handover, clients learn the new owners from this node before it closes their connections. */
@@ -80,10 +80,12 @@ public final class Node implements AutoCloseable {
     private final NodeConfig config;
     private final List<ShardThread> shards = new ArrayList<>();
 
+    private final List<Supplier<CompletableFuture<Boolean>>> rebootPreparations = new ArrayList<>();
+
     /** Closed in reverse order of opening. */
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-    private @Nullable HttpGateway gateway;
+    private volatile @Nullable HttpGateway gateway;
 
     private Node(NodeConfig config) {
         this.config = config;
@@ -120,6 +122,7 @@ public final class Node implements AutoCloseable {
                 gateway.drainRequests(Duration.ofMillis(config.shutdownDelayMillis()));
             }
             handOverPartitions();
+            prepareReboot();
             closeResources();
             LOGGER.info("node {} has stopped", config.nodeId());
         }
@@ -164,6 +167,8 @@ public final class Node implements AutoCloseable {
         ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context, storage);
         MetadataThread metadata =
                 new MetadataThread(context, log, new MetadataFile(directory.getMetadataFile()), shards);
+        rebootPreparations.add(metadata::prepareReboot);
+        monitor.addCounterSource(counters -> counters.put("is_unready", gateway != null && isServing() ? 0L : 1L));
         MetricsRegistry registry = register(new MetricsRegistry());
         ShardMetrics shardMetrics = new ShardMetrics(registry);
         log.setSyncListener(registry.addHistogram(
@@ -171,6 +176,7 @@ public final class Node implements AutoCloseable {
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             shards.add(new ShardThread(shardIndex, context, log, monitor, shardMetrics, metadata));
         }
+        shards.forEach(shard -> rebootPreparations.add(shard::prepareReboot));
         register(() -> shards.forEach(ShardThread::closeShard));
         StorageThreads threads =
                 register(new StorageThreads(view.getLayout().getPartitionCount(), config.shardCount()));
@@ -192,11 +198,8 @@ public final class Node implements AutoCloseable {
                 .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
-        VelocityClientBuilder localClient =
-                VelocityClient.builder().servers(localServer).tls(tls).credential(security.getNodeCredential());
-        monitor.addCounterSource(
-                register(new BackgroundScrub(config, checkpoints.partitions(), localClient, replicas::rebuildReplica))
-                        ::addCounters);
+        monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions()))::addCounters);
+        monitor.addCounterSource(transfers::addCounters);
         NodeMetrics metrics = new NodeMetrics(context, monitor, shards, shardMetrics);
         metrics.registerCollectors(registry);
         monitor.addCounterSource(metrics::addCounters);
@@ -285,6 +288,21 @@ public final class Node implements AutoCloseable {
                 .anyMatch(answer -> answer.completeOnTimeout(
                                 true, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
                         .join());
+    }
+
+    /** While another zone is down, obtains the certificates with which the replicas resume after a reboot. */
+    private void prepareReboot() {
+        long deadlineNanos = System.nanoTime() + CERTIFICATE_TIMEOUT.toNanos();
+        while (!rebootPreparations.stream().map(Supplier::get).toList().stream()
+                .allMatch(answer -> answer.completeOnTimeout(
+                                false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                        .join())) {
+            if (System.nanoTime() >= deadlineNanos) {
+                LOGGER.warn("node {} has no certificate: after a reboot it needs both other zones", config.nodeId());
+                return;
+            }
+            LockSupport.parkNanos(HANDOVER_POLL_INTERVAL.toNanos());
+        }
     }
 
     private <T extends AutoCloseable> T register(T resource) {

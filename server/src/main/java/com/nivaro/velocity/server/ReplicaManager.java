@@ -68,9 +68,9 @@ final class ReplicaManager implements AutoCloseable {
         config = context.config();
         schema = context.view().getSchema();
         layout = context.getLayout();
-        // Each partition has at most one queued rebuild and one queued deletion.
+        // Each partition has at most one queued deletion.
         thread = NodeThreads.createPool(
-                NodeThreads.createLowPriorityFactory("replicas"), 1, 2 * layout.getPartitionCount() + 1);
+                NodeThreads.createLowPriorityFactory("replicas"), 1, layout.getPartitionCount() + 1);
     }
 
     /** Builds the shards from what recovery has found, before they start. */
@@ -105,16 +105,6 @@ final class ReplicaManager implements AutoCloseable {
                 updateReplicas();
             });
         }
-    }
-
-    /** Replaces a replica by an empty one, which catches up from its peers as after a lost disk. */
-    void rebuildReplica(int partition) {
-        submitTask(() -> {
-            ShardThread shard = shardsByPartition.get(partition);
-            if (shard != null && deletingPartitions.add(partition)) {
-                deleteReplica(shard, partition);
-            }
-        });
     }
 
     @Override

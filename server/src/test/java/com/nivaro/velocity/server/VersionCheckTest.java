@@ -63,7 +63,7 @@ final class VersionCheckTest {
             assertThat(response.readByte()).isEqualTo(ErrorCode.INCOMPATIBLE.getWireCode());
             assertThat(response.readString())
                     .isEqualTo("protocol version 99 is not supported; this node speaks version "
-                            + (role == Hello.Role.PEER ? 4 : 1));
+                            + (role == Hello.Role.PEER ? 5 : 1));
             assertThat(socket.getInputStream().read()).isNegative();
         }
     }

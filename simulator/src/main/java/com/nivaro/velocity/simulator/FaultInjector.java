@@ -31,6 +31,8 @@ final class FaultInjector {
         KILL_ALL,
         POWER_LOSS_ON_ALL,
         PLANNED_RESTART,
+        CLEAN_REBOOT_DURING_OUTAGE,
+        DAMAGED_CHECKPOINTS,
         DISK_LOSS,
         DISK_LOSS_BESIDE_LAGGING_REPLICA,
         PAUSE,
@@ -66,6 +68,7 @@ final class FaultInjector {
     private final Consumer<String> trace;
     private final List<Fault> enabledFaults = new ArrayList<>();
     private final ClockFaults clockFaults;
+    private final RebootFaults rebootFaults;
     private boolean isStopped;
 
     FaultInjector(SimulatedCluster cluster, Workload workload, SplittableRandom random, Consumer<String> trace) {
@@ -84,6 +87,7 @@ final class FaultInjector {
                     .forEach(enabledFaults::add);
         }
         clockFaults = new ClockFaults(pickNode(cluster.getNodes()), random.split());
+        rebootFaults = new RebootFaults(cluster, workload, random.split(), this::scheduleUnlessStopped);
         long maxErrorMillis = HistoryChecker.MAX_CLOCK_ERROR_MILLIS;
         cluster.getNodes().forEach(node -> node.setClockOffsetMillis(random.nextLong(-maxErrorMillis, maxErrorMillis)));
     }
@@ -130,6 +134,7 @@ final class FaultInjector {
         for (SimulatedNode node : cluster.getNodes()) {
             network.healNode(node.getId());
             node.getDisk().setExtraSyncNanos(0);
+            node.getDisk().setCheckpointsDamaged(false);
             node.setFullDisk(false);
             node.setPaused(false);
             cluster.getMetadata().setReachable(node.getId(), true);
@@ -147,12 +152,16 @@ final class FaultInjector {
             case KILL_ALL -> stopNodes(cluster.getNodes(), SimulatedNode::kill);
             case POWER_LOSS_ON_ALL -> stopNodes(cluster.getNodes(), this::cutPower);
             case PLANNED_RESTART -> {
-                node.beginShutdown();
-                // Not cancelled with the other faults, or the node would never campaign again.
-                scheduler.schedule(random.nextLong(30 * MILLISECOND), () -> {
-                    node.kill();
-                    node.start();
-                });
+                rebootFaults.restartCleanly(node, random.nextBoolean(), () -> {});
+                yield () -> {};
+            }
+            case CLEAN_REBOOT_DURING_OUTAGE -> {
+                rebootFaults.rebootDuringOutage(node, peers.getFirst(), peers.getLast());
+                yield () -> {};
+            }
+            case DAMAGED_CHECKPOINTS -> {
+                node.getDisk().setCheckpointsDamaged(true);
+                peers.getFirst().getDisk().setCheckpointsDamaged(random.nextBoolean());
                 yield () -> {};
             }
             case DISK_LOSS -> stopNodes(List.of(node), this::loseDisk);
@@ -258,8 +267,7 @@ final class FaultInjector {
         if (random.nextBoolean()) {
             node.getDisk().dropMarker();
         }
-        if (cluster.listPeerIds(node.getId()).stream()
-                .noneMatch(peerId -> cluster.getNode(peerId).getDisk().isAwaitingRepair())) {
+        if (cluster.canLoseDisk(node)) {
             boolean isWiped = random.nextBoolean();
             trace.accept("node=%d %s".formatted(node.getId(), isWiped ? "is wiped" : "is restored from a backup"));
             cluster.countEvent(isWiped ? "wiped_disks" : "restored_disks");

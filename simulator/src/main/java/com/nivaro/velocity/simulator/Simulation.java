@@ -171,6 +171,7 @@ final class Simulation implements AutoCloseable {
             scheduler.runFor(durationNanos + 50 * MILLISECOND);
             timedTrace.accept("faults end");
             faults.stop();
+            DataLossOperator operator = new DataLossOperator(clients, timedTrace);
             scheduler.runFor(50 * MILLISECOND);
             clients.setDelayProbability(0);
             waitUntil("every drained node is removed", moves::isIdle);
@@ -181,6 +182,10 @@ final class Simulation implements AutoCloseable {
             int firstCompleteIndex = hasSchemaChanges ? exchanges.size() : 0;
             auditHistory(faults.getClockTolerance());
             checkCompleteness(exchanges, firstCompleteIndex);
+            operator.stopWatching();
+            if (!hasMoves && !hasSchemaChanges && random.nextInt(4) == 0) {
+                new PairedDiskFaults(this, random.split(), timedTrace).runPhase();
+            }
         } catch (RuntimeException exception) {
             exchanges.forEach(exchange -> trace.accept(exchange.toString()));
             cluster.getNodes()

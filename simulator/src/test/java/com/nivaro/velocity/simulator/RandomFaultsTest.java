@@ -15,7 +15,17 @@ class RandomFaultsTest {
     @Test
     void keepsEveryInvariantAndReachesTheRecoveryPaths() {
         assertThat(runSeeds(SEED_COUNT, false, false))
-                .contains("checkpoint_transfers", "log_reads", "restored_disks", "wiped_disks");
+                .contains(
+                        "checkpoint_transfers",
+                        "log_reads",
+                        "restored_disks",
+                        "wiped_disks",
+                        "suspensions",
+                        "disks_restored_after_shutdown",
+                        "repaired_checkpoints",
+                        "old_and_wiped_disks",
+                        "wiped_replica_sets",
+                        "accepted_data_losses");
     }
 
     @Test

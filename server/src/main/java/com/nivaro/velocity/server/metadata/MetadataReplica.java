@@ -20,6 +20,7 @@ final class MetadataReplica implements RaftHost {
     final RaftReplica raft;
 
     private final CommandQueue commands;
+    private final Observations observations;
     private final MetadataMessenger messenger;
     private final Consumer<MetadataState> stateConsumer;
     private long nowNanos;
@@ -35,11 +36,13 @@ final class MetadataReplica implements RaftHost {
             MetadataHost.OpenedLog log,
             MetadataMessenger messenger,
             CommandQueue commands,
+            Observations observations,
             Consumer<MetadataState> stateConsumer,
             long randomSeed,
             long nowNanos) {
         this.messenger = messenger;
         this.commands = commands;
+        this.observations = observations;
         this.stateConsumer = stateConsumer;
         this.nowNanos = nowNanos;
         raft = new RaftReplica(
@@ -106,6 +109,11 @@ final class MetadataReplica implements RaftHost {
     @Override
     public boolean isWritable(int nodeId) {
         return messenger.isWritable(nodeId);
+    }
+
+    @Override
+    public boolean isReachable(int nodeId) {
+        return observations.isLive(nodeId);
     }
 
     @Override

@@ -213,6 +213,7 @@ public final class MetadataService {
                     host.openLog(),
                     messenger,
                     commands,
+                    observations,
                     this::adoptState,
                     random.nextLong(),
                     nowNanos);

@@ -29,6 +29,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -105,6 +106,16 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     /** Hands leadership over, and stops seeking it. */
     void beginShutdown() {
         runWithRaft(RaftReplica::setShuttingDown);
+    }
+
+    /** Returns a future of the result of {@link RaftReplica#prepareReboot}, which is true without a replica. */
+    public CompletableFuture<Boolean> prepareReboot() {
+        return CompletableFuture.supplyAsync(
+                () -> {
+                    RaftReplica raft = getService().getRaft();
+                    return raft == null || raft.prepareReboot();
+                },
+                this::executeTask);
     }
 
     @Override

@@ -185,6 +185,11 @@ public final class ShardThread implements ShardHost {
                 this::executeTask);
     }
 
+    /** Returns a future of the result of {@link Shard#prepareReboot}. */
+    public CompletableFuture<Boolean> prepareReboot() {
+        return CompletableFuture.supplyAsync(() -> getShard().prepareReboot(), this::executeTask);
+    }
+
     /** The future never completes if the thread has stopped. */
     public CompletableFuture<ShardGauges> getGaugesAsync() {
         return CompletableFuture.supplyAsync(() -> getShard().getGauges(), this::executeTask);

@@ -15,6 +15,7 @@ import java.net.Socket;
 import java.nio.channels.SocketChannel;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,12 +29,17 @@ public final class CheckpointTransfers {
     private final NetworkContext context;
     private final Map<Integer, StoredPartition> partitions;
     private final StorageThreads threads;
+    private final AtomicLong repairCount = new AtomicLong();
 
     public CheckpointTransfers(
             NetworkContext context, Map<Integer, StoredPartition> partitions, StorageThreads threads) {
         this.context = context;
         this.partitions = partitions;
         this.threads = threads;
+    }
+
+    public void addCounters(Map<String, Long> counters) {
+        counters.put("rebuilt_replica_count", repairCount.get());
     }
 
     /** Serves one transfer in the background. */
@@ -67,8 +73,10 @@ public final class CheckpointTransfers {
                     .writeInt(target.partition())
                     .toByteArray());
             NodeHello.requireAcceptance(NodeSocket.readFrame(input, NodeHello.MAX_FRAME_BYTES));
+            boolean isRepair = target.store().hasDamage();
             boolean isInstalled = target.store().receiveCheckpoint(input, output, minimumIndex) != null;
             if (isInstalled) {
+                repairCount.addAndGet(isRepair ? 1 : 0);
                 LOGGER.info("received a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
             }
             return isInstalled;

@@ -56,6 +56,11 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
+    public boolean hasDamage() {
+        return stored.store().hasDamage();
+    }
+
+    @Override
     public boolean[] queryRecordFilter(List<byte[]> keys) {
         return stored.store().queryFilter(keys);
     }

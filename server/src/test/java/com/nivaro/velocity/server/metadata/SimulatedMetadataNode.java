@@ -142,6 +142,11 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     }
 
     @Override
+    public void setSuspended(int peerId) {
+        isVerified = false;
+    }
+
+    @Override
     public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         pendingWrites.add(
                 () -> callback.accept(entries.containsKey(firstIndex) ? List.of(entries.get(firstIndex)) : List.of()));

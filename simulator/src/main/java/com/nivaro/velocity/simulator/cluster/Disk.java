@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator.cluster;
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RecoveredLog;
 import java.util.ArrayDeque;
@@ -24,6 +25,7 @@ public final class Disk {
     private final SimulatedNode node;
     private final ArrayDeque<Write> unsyncedWrites = new ArrayDeque<>();
     private final boolean[] markedVerified;
+    private final int[] suspensionPeerIds;
 
     /** By partition: whether data may be missing here and the replica has not been verified since. */
     private final boolean[] awaitsRepair;
@@ -50,6 +52,7 @@ public final class Disk {
         int partitionCount = layout.getPartitionCount();
         wasVerified = new boolean[partitionCount];
         markedVerified = new boolean[partitionCount];
+        suspensionPeerIds = new int[partitionCount];
         awaitsRepair = new boolean[partitionCount];
         files = new ArrayList<>(createEmptyFiles());
         listHeldPartitions()
@@ -79,6 +82,12 @@ public final class Disk {
         return awaitsRepair[partition] || getFiles(partition).getLastIndex() >= index;
     }
 
+    /** Damages the checkpoints that exist, or undoes that. */
+    public void setCheckpointsDamaged(boolean isDamaged) {
+        files.forEach(replica -> replica.hasDamagedCheckpoint =
+                isDamaged && replica.checkpoint.point().index() > 0);
+    }
+
     public void takeBackup() {
         backup = new Backup(durableSequence, layout, copyFiles(files));
     }
@@ -96,6 +105,7 @@ public final class Disk {
     /** Removes the marker of a stopped node, as a reboot does. */
     public void dropMarker() {
         Arrays.fill(markedVerified, false);
+        Arrays.fill(suspensionPeerIds, NodeAddress.NO_NODE);
         markerSequence = 0;
     }
 
@@ -133,8 +143,14 @@ public final class Disk {
 
     void setVerified(int partition, boolean isVerified) {
         markedVerified[partition] = isVerified;
+        suspensionPeerIds[partition] = NodeAddress.NO_NODE;
         wasVerified[partition] |= isVerified;
         awaitsRepair[partition] &= !isVerified;
+    }
+
+    void setSuspended(int partition, int peerId) {
+        markedVerified[partition] = false;
+        suspensionPeerIds[partition] = peerId;
     }
 
     /** Compares the files with the marker, at the start of a process. */
@@ -146,7 +162,7 @@ public final class Disk {
     }
 
     RecoveredLog recoverLog(int partition) {
-        return getFiles(partition).recoverLog(markedVerified[partition]);
+        return getFiles(partition).recoverLog(markedVerified[partition], suspensionPeerIds[partition]);
     }
 
     /** Queues a log write, whose {@code effect} on the files happens when it becomes durable. */
@@ -170,7 +186,7 @@ public final class Disk {
 
     private void deleteReplica(int partition) {
         files.set(partition, new PartitionFiles());
-        markedVerified[partition] = false;
+        setVerified(partition, false);
         wasVerified[partition] = false;
     }
 

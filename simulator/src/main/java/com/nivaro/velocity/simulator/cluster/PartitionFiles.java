@@ -12,6 +12,9 @@ final class PartitionFiles {
     /** Whether writes may be missing. It holds until the replica has recorded that in its hard state. */
     boolean isDamaged = true;
 
+    /** Whether a scrub has found damage, so that no peer can copy the checkpoint. Local reads still succeed. */
+    boolean hasDamagedCheckpoint;
+
     private final List<LogEntry> entries = new ArrayList<>();
     private long firstIndex = 1;
     private byte[] hardState = new byte[0];
@@ -66,13 +69,14 @@ final class PartitionFiles {
         return result;
     }
 
-    RecoveredLog recoverLog(boolean isMarkedVerified) {
+    RecoveredLog recoverLog(boolean isMarkedVerified, int suspensionPeerId) {
         RecoveredLog.Condition condition =
                 isMarkedVerified ? RecoveredLog.Condition.VERIFIED : RecoveredLog.Condition.UNVERIFIED;
         return new RecoveredLog(
                 hardState,
                 readEntries(checkpoint.point().index() + 1, Long.MAX_VALUE),
-                isDamaged ? RecoveredLog.Condition.LOST : condition);
+                isDamaged ? RecoveredLog.Condition.LOST : condition,
+                suspensionPeerId);
     }
 
     long getLastIndex() {

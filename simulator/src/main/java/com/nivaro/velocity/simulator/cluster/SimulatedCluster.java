@@ -181,6 +181,22 @@ public final class SimulatedCluster implements AutoCloseable {
         return nodes.stream().anyMatch(node -> node.isDestroyed() && isHolder(node));
     }
 
+    /** Returns whether losing the disk of {@code node} now leaves every acknowledged write on some other disk. */
+    public boolean canLoseDisk(SimulatedNode node) {
+        return !hasDestroyedHolder()
+                && listPeerIds(node.getId()).stream()
+                        .noneMatch(peerId -> getNode(peerId).getDisk().isAwaitingRepair());
+    }
+
+    /** Returns a key of {@code partition} that starts with {@code prefix}. */
+    public String findKey(String prefix, int partition) {
+        return IntStream.iterate(0, index -> index + 1)
+                .mapToObj(index -> prefix + index)
+                .filter(key -> getLayout().findPartition(key) == partition)
+                .findFirst()
+                .orElseThrow();
+    }
+
     /** Returns whether the other replicas can replace {@code node} unaided. */
     public boolean canDestroyNode(SimulatedNode node) {
         return !hasDestroyedHolder()

@@ -121,6 +121,10 @@ public final class SimulatedNode {
         submitToShards(Shard::beginShutdown);
     }
 
+    public void prepareReboot() {
+        submitToShards(Shard::prepareReboot);
+    }
+
     public void requestCheckpoints() {
         submitToShards(Shard::requestCheckpoints);
     }

@@ -74,6 +74,17 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
+    public void setSuspended(int peerId) {
+        cluster.countEvent("suspensions");
+        disk.setSuspended(partition, peerId);
+    }
+
+    @Override
+    public boolean hasDamage() {
+        return files.hasDamagedCheckpoint;
+    }
+
+    @Override
     public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         cluster.countEvent("log_reads");
         runInBackground(MILLISECOND, () -> {
@@ -131,11 +142,16 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             SimulatedNode source = cluster.getNode(sourceNodeId);
             StoredCheckpoint checkpoint = source.getDisk().getFiles(partition).checkpoint;
             if (!source.isRunning()
+                    || source.getDisk().getFiles(partition).hasDamagedCheckpoint
                     || !cluster.getNetwork().isConnected(node.getId(), sourceNodeId)
                     || checkpoint.point().index() < minimumIndex) {
                 return () -> callback.accept(null);
             }
             files.checkpoint = checkpoint;
+            if (files.hasDamagedCheckpoint) {
+                files.hasDamagedCheckpoint = false;
+                cluster.countEvent("repaired_checkpoints");
+            }
             cluster.countEvent("checkpoint_transfers");
             if (SimulatedCluster.getZoneIndex(sourceNodeId) == SimulatedCluster.getZoneIndex(node.getId())) {
                 cluster.countEvent("same_zone_transfers");

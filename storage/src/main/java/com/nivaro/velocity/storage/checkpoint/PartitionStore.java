@@ -270,9 +270,14 @@ public final class PartitionStore implements AutoCloseable {
         });
     }
 
-    /** Returns whether a call has thrown {@link DamagedStoreException}, so that the replica needs a rebuild. */
+    /** Returns whether damage has been found since the last {@link #receiveCheckpoint}. Does not block. */
     public boolean hasDamage() {
         return hasDamage;
+    }
+
+    /** Reports damage that a scrub has found. It is not stored, because the next open would discard the intact rest. */
+    public void reportDamage() {
+        hasDamage = true;
     }
 
     /** Verifies the files that only the next start would read. Records no damage. */
@@ -332,6 +337,7 @@ public final class PartitionStore implements AutoCloseable {
             Directories.deleteRecursively(paths.getStore(next));
             Directories.renameDurably(paths.getIncoming(), paths.getStore(next));
             replaceStore(openAndCommit(next, true));
+            hasDamage = false;
             deleteReplacedFiles(previous);
         } finally {
             updateLock.unlock();

@@ -1,9 +1,12 @@
 package com.nivaro.velocity.storage.wal;
 
-import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.Hashes;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;
@@ -11,6 +14,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
@@ -23,19 +27,26 @@ import org.slf4j.LoggerFactory;
  * A mapped file in tmpfs that remembers how far the disk had been written. It survives a process restart but not a
  * reboot, and is not part of a copy of the data directory, so it exposes a disk that was replaced by an older one.
  *
- * <p>Every field is updated by one aligned store, so a kill at any instant leaves a consistent file.
+ * <p>It is trusted only in tmpfs, and only with the boot id and the inode with which it was created: a marker that was
+ * restored together with the data would vouch for an old disk. Every field is updated by one aligned store, so a kill at any instant leaves a consistent file.
  */
 public final class MarkerFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(MarkerFile.class);
 
-    private static final long FORMAT_VERSION = 1;
+    private static final long FORMAT_VERSION = 2;
     private static final long NO_RUN = 0;
     private static final int VERSION_OFFSET = 0;
     private static final int RUN_OFFSET = 8;
     private static final int STARTING_RUN_OFFSET = 16;
     private static final int SEQUENCE_OFFSET = 24;
-    private static final long VERIFIED_FLAGS_OFFSET = 64;
-    private static final int FILE_BYTES = (int) VERIFIED_FLAGS_OFFSET + ClusterLayout.METADATA_PARTITION + 1;
+    private static final int ORIGIN_OFFSET = 32;
+    private static final int STATES_OFFSET = 64;
+    private static final int FILE_BYTES = STATES_OFFSET + (ClusterLayout.METADATA_PARTITION + 1) * Integer.BYTES;
+
+    /** A partition's state is this, or the peer of a suspended replica, or {@code NO_NODE}. */
+    private static final int VERIFIED = -1;
+
+    private static final Path BOOT_ID_FILE = Path.of("/proc/sys/kernel/random/boot_id");
 
     private final MemorySegment memory;
 
@@ -45,12 +56,20 @@ public final class MarkerFile {
 
     /** Returns the path of a node's marker. Deleting it while the node is stopped has the effect of a reboot. */
     public static Path getPath(UUID clusterId, int nodeId) {
-        return Path.of("/dev/shm", "velocity-%s-%d.marker".formatted(clusterId, nodeId));
+        return Path.of("/dev/shm", "velocity-%s-%s.marker".formatted(clusterId, nodeId));
     }
 
     static MarkerFile open(Path path) throws IOException {
-        if (!Files.exists(path) && !Files.isWritable(path.toAbsolutePath().resolveSibling("."))) {
-            LOGGER.warn("cannot create {}: after each restart this node needs both other zones to rejoin", path);
+        return open(path, BOOT_ID_FILE);
+    }
+
+    static MarkerFile open(Path path, Path bootIdFile) throws IOException {
+        Path existingPath = Files.exists(path) ? path : path.toAbsolutePath().resolveSibling(".");
+        if (!Files.isWritable(existingPath) || !Files.isReadable(bootIdFile) || !isInTmpfs(existingPath)) {
+            LOGGER.warn(
+                    "{} needs a writable tmpfs and {}: after each crash this node needs both other zones to rejoin",
+                    path,
+                    bootIdFile);
             return new MarkerFile(Arena.ofAuto().allocate(FILE_BYTES, Long.BYTES));
         }
         try (FileChannel channel = FileChannel.open(
@@ -64,13 +83,34 @@ public final class MarkerFile {
                 DirectFiles.writeFully(channel.truncate(0), ByteBuffer.allocate(FILE_BYTES), 0);
             }
             MemorySegment memory = channel.map(FileChannel.MapMode.READ_WRITE, 0, FILE_BYTES, Arena.ofAuto());
-            if (memory.get(JAVA_LONG, VERSION_OFFSET) != FORMAT_VERSION) {
-                memory.fill((byte) 0);
-            }
             MarkerFile marker = new MarkerFile(memory);
-            marker.storeLong(VERSION_OFFSET, FORMAT_VERSION);
+            MemorySegment origin = MemorySegment.ofArray(computeOrigin(path, bootIdFile));
+            MemorySegment storedOrigin = memory.asSlice(ORIGIN_OFFSET, STATES_OFFSET - ORIGIN_OFFSET);
+            if (memory.get(JAVA_LONG, VERSION_OFFSET) != FORMAT_VERSION || storedOrigin.mismatch(origin) != -1) {
+                marker.storeLong(VERSION_OFFSET, 0);
+                memory.fill((byte) 0);
+                storedOrigin.copyFrom(origin);
+                VarHandle.fullFence();
+                marker.storeLong(VERSION_OFFSET, FORMAT_VERSION);
+            }
             return marker;
         }
+    }
+
+    private static byte[] computeOrigin(Path path, Path bootIdFile) throws IOException {
+        return Hashes.computeSha256(new ByteWriter()
+                .writeBytes(Files.readAllBytes(bootIdFile))
+                .writeLong((long) Files.getAttribute(path, "unix:dev"))
+                .writeLong((long) Files.getAttribute(path, "unix:ino"))
+                .toByteArray());
+    }
+
+    /** Compares device numbers, because {@code Files.getFileStore} goes by path, which a later mount can cover. */
+    private static boolean isInTmpfs(Path path) throws IOException {
+        long device = (long) Files.getAttribute(path, "unix:dev");
+        String majorAndMinor = (device >> 8 & 0xFFF) + ":" + ((device & 0xFF) | (device >> 12 & 0xFFFFFF00L));
+        return Files.readAllLines(Path.of("/proc/self/mountinfo"), StandardCharsets.ISO_8859_1).stream()
+                .anyMatch(mount -> mount.split(" ", -1)[2].equals(majorAndMinor) && mount.contains(" - tmpfs "));
     }
 
     /** Returns whether a disk whose last group has this run and sequence lacks a write that was reported durable. */
@@ -97,11 +137,28 @@ public final class MarkerFile {
     }
 
     boolean isVerified(int partition) {
-        return memory.get(JAVA_BYTE, VERIFIED_FLAGS_OFFSET + partition) == 1;
+        return memory.get(JAVA_INT, getStateOffset(partition)) == VERIFIED;
+    }
+
+    /** Returns what was passed to {@link #setSuspended}, or {@code NO_NODE}. */
+    int getSuspensionPeerId(int partition) {
+        return isVerified(partition) ? NodeAddress.NO_NODE : memory.get(JAVA_INT, getStateOffset(partition));
     }
 
     void setVerified(int partition, boolean verified) {
-        memory.set(JAVA_BYTE, VERIFIED_FLAGS_OFFSET + partition, (byte) (verified ? 1 : 0));
+        storeState(partition, verified ? VERIFIED : NodeAddress.NO_NODE);
+    }
+
+    void setSuspended(int partition, int peerId) {
+        storeState(partition, peerId);
+    }
+
+    private static long getStateOffset(int partition) {
+        return STATES_OFFSET + (long) partition * Integer.BYTES;
+    }
+
+    private void storeState(int partition, int state) {
+        memory.set(JAVA_INT, getStateOffset(partition), state);
         VarHandle.fullFence();
     }
 

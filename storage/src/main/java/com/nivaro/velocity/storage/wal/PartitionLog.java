@@ -61,6 +61,11 @@ final class PartitionLog implements LogStorage {
     }
 
     @Override
+    public void setSuspended(int peerId) {
+        marker.setSuspended(partition, peerId);
+    }
+
+    @Override
     public void readEntries(long firstIndex, int maxBytes, Consumer<List<LogEntry>> callback) {
         reader.readEntries(
                 partition,

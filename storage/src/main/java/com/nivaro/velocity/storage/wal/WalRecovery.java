@@ -84,7 +84,7 @@ final class WalRecovery {
         return indexes;
     }
 
-    /** Judges each partition after the last segment, and clears the marker's flag of those that are not verified. */
+    /** Judges each partition after the last segment, and clears the marker's state of those that are lost. */
     Map<Integer, RecoveredLog> completeRecovery(MarkerFile marker) {
         boolean behindMarker = lastGroup != null && marker.isAheadOf(lastGroup.runId(), lastGroup.sequence());
         if (behindMarker) {
@@ -104,10 +104,15 @@ final class WalRecovery {
             } else {
                 condition = scan.index.isLost() ? Condition.LOST : Condition.UNVERIFIED;
             }
-            marker.setVerified(partition, condition == Condition.VERIFIED);
+            if (condition == Condition.LOST) {
+                marker.setVerified(partition, false);
+            }
             scan.index.setLost(condition == Condition.LOST);
             List<LogEntry> entries = scan.index.alignWithCheckpoint(scan.checkpoint) ? scan.entries : List.of();
-            logs.put(partition, new RecoveredLog(scan.index.getHardState(), entries, condition));
+            logs.put(
+                    partition,
+                    new RecoveredLog(
+                            scan.index.getHardState(), entries, condition, marker.getSuspensionPeerId(partition)));
         });
         return logs;
     }

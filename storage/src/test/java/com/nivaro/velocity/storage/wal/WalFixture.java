@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
@@ -41,7 +42,8 @@ final class WalFixture implements AutoCloseable {
 
     WalFixture(Path root) {
         directory = root.resolve("wal");
-        markerPath = root.resolve("marker");
+        markerPath = MarkerFile.getPath(UUID.randomUUID(), 1);
+        markerPath.toFile().deleteOnExit();
     }
 
     /** Returns an entry whose payload is a function of its index and epoch. */

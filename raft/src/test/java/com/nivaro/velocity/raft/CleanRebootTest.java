@@ -1,0 +1,112 @@
+package com.nivaro.velocity.raft;
+
+import static com.nivaro.velocity.raft.RecoveredLog.Condition.UNVERIFIED;
+import static com.nivaro.velocity.raft.RecoveredLog.Condition.VERIFIED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Node 3 is down, and another node stops cleanly. */
+class CleanRebootTest {
+    private final TestGroup group = TestGroup.startGroup();
+    private final TestNode node = group.getNode(2);
+
+    @BeforeEach
+    void stopThirdNode() {
+        group.getNode(3).isRunning = false;
+        group.nodes.forEach(each -> each.isPeerReachable = nodeId -> nodeId != 3);
+        group.commitValue(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void resumesUnaidedAfterEachOfSeveralReboots(int nodeId) {
+        for (int value = 3; value <= 5; value++) {
+            group.waitUntil(group.getReplica(nodeId)::prepareReboot);
+            group.getNode(nodeId).reboot();
+            group.commitValue(value);
+        }
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3, 4, 5);
+    }
+
+    @Test
+    void resumesWithItsMarkerAfterACrashAtAnyStepAlthoughThePeerHasRestarted() {
+        for (int step = 0; step < 6; step++) {
+            node.replica.prepareReboot();
+            group.runForMillis(step);
+            group.getNode(1).start(VERIFIED);
+            node.start(UNVERIFIED);
+            group.commitValue(3 + step);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void refusesACopyOfTheDiskOnceTheReplicaHasResumed(boolean keepsMarker) {
+        group.waitUntil(node.replica::prepareReboot);
+        Runnable oldDisk = node.copyDisk();
+        node.suspensionPeerId = keepsMarker ? node.suspensionPeerId : 0;
+        node.start(UNVERIFIED);
+        group.commitValue(3);
+        oldDisk.run();
+        assertWaitsForThirdNode();
+    }
+
+    @Test
+    void refusesACopyOfTheDiskAfterAStartThatDidNotPresentTheCertificate() {
+        Runnable diskWithoutCertificate = node.copyDisk();
+        group.waitUntil(node.replica::prepareReboot);
+        Runnable diskWithCertificate = node.copyDisk();
+        diskWithoutCertificate.run();
+        assertWaitsForThirdNode();
+        diskWithCertificate.run();
+        assertWaitsForThirdNode();
+    }
+
+    @Test
+    void waitsIfThePeerHasRestartedOrTheDiskIsLost() {
+        group.waitUntil(node.replica::prepareReboot);
+        node.start(RecoveredLog.Condition.LOST);
+        assertWaitsForThirdNode();
+
+        group.getNode(3).isRunning = true;
+        group.waitUntil(() -> node.isMarkedVerified);
+        group.commitValue(3);
+        group.getNode(3).isRunning = false;
+        group.waitUntil(node.replica::prepareReboot);
+        group.getNode(1).start(VERIFIED);
+        node.reboot();
+        assertWaitsForThirdNode();
+    }
+
+    @Test
+    void waitsIfThePeerHasSeenAChangeOfTheVoters() {
+        group.waitUntil(node.replica::prepareReboot);
+        group.getNode(3).isRunning = true;
+        group.commitValue(3);
+        List<Member> voters = group.membership.voters();
+        group.getReplica(1).setMembership(new Membership(voters, 0, voters, 1, group.membership.holderIds(), 1));
+        group.getReplica(3).setMembership(new Membership(voters, 0, voters, 1, group.membership.holderIds(), 1));
+        group.waitUntil(() -> group.getReplica(1).getCompletedTargetVersion() == 1);
+        group.getNode(3).isRunning = false;
+        node.reboot();
+        assertWaitsForThirdNode();
+    }
+
+    @Test
+    void keepsItsMarkerWhileBothPeersAreReachable() {
+        node.isPeerReachable = _ -> true;
+        assertThat(node.replica.prepareReboot()).isTrue();
+        assertThat(node.isMarkedVerified).isTrue();
+    }
+
+    private void assertWaitsForThirdNode() {
+        group.runForMillis(2_000);
+        assertThat(node.isMarkedVerified).isFalse();
+        assertThat(node.replica.getProblem()).contains("waiting for nodes [3]");
+    }
+}
