@@ -439,7 +439,7 @@ components:
         capped: {$ref: "#/components/schemas/Names", description: Distinct counts that exceed their cap.}
         incomplete:
           $ref: "#/components/schemas/Names"
-          description: Aggregates that were added to a live schema, and whose window is not covered yet.
+          description: Aggregates that may not cover exactly their window, because they were just added or clocks were wrong.
     FreshnessMembers:
       properties:
         as_of: {$ref: "#/components/schemas/Time"}
