@@ -5,16 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.TimeZoneRules;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import java.io.IOException;
-import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SchemaCodecTest {
@@ -72,11 +75,27 @@ class SchemaCodecTest {
 
     /** A failure means that a stored code, the meaning of a stored text, or the legacy zone table has changed. */
     @Test
-    void keepsTheStoredFormat() throws IOException {
+    void keepsTheStoredFormat() {
         assertThat(computeChecksum(encodeSchema(SCHEMA))).isEqualTo("181d4cccb3077b5c");
-        try (InputStream table = LegacyTimeZones.class.getResourceAsStream("legacy-time-zones.txt")) {
-            assertThat(computeChecksum(table.readAllBytes())).isEqualTo("fd717b1d86ddbfb7");
+        assertThat(computeChecksum(LegacyTimeZones.TABLE.getBytes(StandardCharsets.UTF_8)))
+                .isEqualTo("662a7b630706c07a");
+    }
+
+    /** The table is frozen, so the comparison covers only a past year, which later JDKs do not change. */
+    @Test
+    void givesStoredSchemasTheDaysThatTheJdkGaveThem() {
+        long startTime = Instant.parse("2025-01-01T00:00:00Z").toEpochMilli();
+        int zoneCount = 0;
+        for (String name : ZoneId.getAvailableZoneIds()) {
+            TimeZoneRules rules = LegacyTimeZones.findRules(name);
+            if (rules != null) {
+                zoneCount++;
+                TimeWindow actual = new CalendarWindow(ChronoUnit.DAYS, rules);
+                TimeWindow expected = new CalendarWindow(ChronoUnit.DAYS, TimeZoneRules.copyFromJdk(ZoneId.of(name)));
+                assertThat(listDayEnds(actual, startTime)).as(name).isEqualTo(listDayEnds(expected, startTime));
+            }
         }
+        assertThat(zoneCount).isGreaterThan(590);
     }
 
     @Test
@@ -104,6 +123,10 @@ class SchemaCodecTest {
             ByteReader reader = new ByteReader(encoded, 0, length);
             assertThatThrownBy(() -> SchemaCodec.readSchema(reader)).isInstanceOf(MalformedDataException.class);
         }
+    }
+
+    private static long[] listDayEnds(TimeWindow window, long startTime) {
+        return LongStream.iterate(startTime, window::getExpiryTime).limit(365).toArray();
     }
 
     private static byte[] encodeZone(String name, int offsetHours) {
