@@ -345,7 +345,7 @@ final class Replica implements RaftHost, AutoCloseable {
         reads = new ReadQueue(context, new PrimaryFreshness(partition, raft, state), storage, checkpointer, nowNanos);
     }
 
-    private boolean isProvenCurrent(long nowNanos) {
+    boolean isProvenCurrent(long nowNanos) {
         return raft.getFreshInstantNanos() > nowNanos - SERVING_STALENESS_NANOS;
     }
 

@@ -282,6 +282,12 @@ public final class Shard implements AutoCloseable {
         return streamPlacedReplicas().allMatch(replica -> replica.isServing(nowNanos));
     }
 
+    /** Returns whether some replica has recently heard from a majority, whatever the state of other partitions. */
+    public boolean hasCurrentReplica() {
+        long nowNanos = host.getMonotonicNanos();
+        return replicas.stream().anyMatch(replica -> replica.isProvenCurrent(nowNanos));
+    }
+
     /** Returns whether a replica, except one that is moving here, is far behind its owner. */
     public boolean isCatchingUp() {
         long nowNanos = host.getMonotonicNanos();

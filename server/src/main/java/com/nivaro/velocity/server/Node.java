@@ -205,7 +205,13 @@ public final class Node implements AutoCloseable {
         monitor.addCounterSource(metrics::addCounters);
         repeatTask(scheduler, metrics::updateHistory, SLOW_TASK_INTERVAL);
         gateway = register(HttpGateway.start(
-                config.httpAddress(), localServer, self.zone(), tls, security, registry, this::isServing));
+                config.httpAddress(),
+                localServer,
+                self.zone(),
+                tls,
+                security,
+                registry,
+                new NodeReadiness(shards)::isReady));
         if (pinner != null) {
             // Not earlier: thread pools are sized by the CPU count, which is that of the calling thread's affinity.
             repeatTask(scheduler, pinner::pinThreads, SLOW_TASK_INTERVAL);

@@ -78,6 +78,7 @@ public final class ShardThread implements ShardHost {
     private long nextCheckpointRequestNanos = nextHousekeepingNanos;
     private long iterationCount;
     private boolean isNodeCatchingUp;
+    private volatile long currentUntilNanos = System.nanoTime();
     private volatile boolean isShardCatchingUp;
     private volatile List<ReplicaReport> replicaReports = List.of();
     private volatile long servingUntilNanos = nextHousekeepingNanos;
@@ -167,6 +168,14 @@ public final class ShardThread implements ShardHost {
 
     public boolean isServing() {
         return servingUntilNanos - System.nanoTime() > 0;
+    }
+
+    public boolean hasCurrentReplica() {
+        return currentUntilNanos - System.nanoTime() > 0;
+    }
+
+    public boolean isCatchingUp() {
+        return isShardCatchingUp;
     }
 
     /** Starts a PreVote for the partitions that {@code nodeId} owns, which fails if another replica still hears it. */
@@ -344,9 +353,10 @@ public final class ShardThread implements ShardHost {
     private void runHousekeeping(Shard runningShard, long nowNanos) {
         nextHousekeepingNanos = nowNanos + HOUSEKEEPING_INTERVAL_NANOS;
         servingUntilNanos = runningShard.isServing() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
+        currentUntilNanos = runningShard.hasCurrentReplica() ? nowNanos + SERVING_VALIDITY_NANOS : nowNanos;
         replicaReports = runningShard.getReplicaReports();
         isShardCatchingUp = runningShard.isCatchingUp();
-        isNodeCatchingUp = allShards.stream().anyMatch(thread -> thread.isShardCatchingUp);
+        isNodeCatchingUp = allShards.stream().anyMatch(ShardThread::isCatchingUp);
         clients.maintainConnections(nowNanos);
         if (nowNanos >= nextCheckpointRequestNanos && log.getPinnedBytes() > resources.getPinnedLogLimitBytes()) {
             nextCheckpointRequestNanos = nowNanos + CHECKPOINT_REQUEST_INTERVAL_NANOS;
