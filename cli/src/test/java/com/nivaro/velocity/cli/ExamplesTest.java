@@ -12,7 +12,9 @@ import com.nivaro.velocity.examples.PaymentProvider;
 import com.nivaro.velocity.examples.RefundService;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -92,8 +94,20 @@ class ExamplesTest {
         service.payOutstandingRefunds();
         UUID decisionId = service.refundCharge("r1", "c1", "charge", 700).decisionId();
 
-        assertThat(requestedKeys).containsExactly(decisionId, decisionId, decisionId);
+        Files.delete(cursorFile);
+        service.payOutstandingRefunds();
+
+        // Only the interrupted payout is repeated, so a provider that has forgotten the key is not asked again.
+        assertThat(requestedKeys).containsExactly(decisionId, decisionId);
         assertThat(payoutDirectory.toFile().list()).containsExactly(decisionId.toString());
         assertThat(payoutDirectory.resolve(decisionId.toString())).hasContent("charge 700");
+
+        Path attemptFile = stateDirectory.resolve("ledger", decisionId + ".attempted");
+        Files.move(attemptFile.resolveSibling(decisionId + ".paid"), attemptFile);
+        Files.setLastModifiedTime(attemptFile, FileTime.fromMillis(0));
+        service.refundCharge("r1", "c1", "charge", 700);
+        assertThat(requestedKeys)
+                .as("calls after an attempt whose key has expired")
+                .hasSize(2);
     }
 }

@@ -44,7 +44,7 @@ final class ConnectionPool {
 
     private boolean closed;
     private volatile @Nullable ClusterMetadata metadata;
-    private @Nullable VelocityException credentialRefusal;
+    private @Nullable VelocityException clientRefusal;
 
     ConnectionPool(Dispatcher dispatcher, EventLoop eventLoop, ClientOptions options) {
         this.dispatcher = dispatcher;
@@ -82,16 +82,20 @@ final class ConnectionPool {
         return options.credential();
     }
 
-    /** Returns why every request fails at once, or null if some node may accept the credential. */
+    /** Returns why every request fails at once, or null if some node may accept this client. */
     @Nullable
-    VelocityException getCredentialRefusal() {
-        return credentialRefusal;
+    VelocityException getClientRefusal() {
+        return clientRefusal;
     }
 
     /** One refusal is not final while another connection works, because nodes adopt a new credential one by one. */
     void onCredentialRefused(VelocityException refusal) {
+        refuseRequestsUnlessConnected(refusal);
+    }
+
+    private void refuseRequestsUnlessConnected(VelocityException refusal) {
         if (connectionsByNode.values().stream().flatMap(List::stream).noneMatch(Connection::isReady)) {
-            credentialRefusal = refusal;
+            clientRefusal = refusal;
             dispatcher.dispatchWaitingRequests();
         }
     }
@@ -192,6 +196,15 @@ final class ConnectionPool {
             connectCluster(connection.getAddress(), welcome);
             return false;
         }
+        if (!welcome.layout().getClusterId().equals(cluster.getClusterId())) {
+            // Following the other cluster would hide from the application that its acknowledged writes may be gone.
+            String message = ("found cluster %s, expected cluster %s; if the cluster was restored from a backup, create"
+                            + " a new client")
+                    .formatted(welcome.layout().getClusterId(), cluster.getClusterId());
+            connection.reconnect(message);
+            refuseRequestsUnlessConnected(new VelocityException(ErrorCode.INCOMPATIBLE, message));
+            return false;
+        }
         if (connection.getNodeId() == NodeAddress.NO_NODE) {
             updateLayout(cluster, welcome.layout());
             closeConnections(NodeAddress.NO_NODE);
@@ -215,7 +228,7 @@ final class ConnectionPool {
     }
 
     void onReady(List<PartitionOwner> owners) {
-        credentialRefusal = null;
+        clientRefusal = null;
         owners.forEach(this::updateOwner);
         dispatcher.dispatchWaitingRequests();
     }

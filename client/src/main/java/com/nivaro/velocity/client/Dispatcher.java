@@ -151,8 +151,8 @@ final class Dispatcher {
     private void dispatch(Request<?> request, long nowNanos) {
         if (request.kind == Request.Kind.DISCOVERY && pool.getMetadata() != null) {
             completeRequest(request, Request.NONE, new ByteReader());
-        } else if (pool.getCredentialRefusal() != null) {
-            failRequest(request, pool.getCredentialRefusal());
+        } else if (pool.getClientRefusal() != null) {
+            failRequest(request, pool.getClientRefusal());
         } else if (nowNanos >= request.deadlineNanos) {
             failRequest(request, describeTimeout(request));
         } else if (nowNanos >= request.nodeDeadlineNanos || request.kind == Request.Kind.DISCOVERY) {

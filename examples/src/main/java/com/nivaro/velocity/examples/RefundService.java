@@ -11,26 +11,33 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Objects;
 import java.util.UUID;
 
 /**
  * Pays every approved refund exactly once, wherever the process crashes. The outcome feed repeats an approval until the
- * stored cursor has passed it, which gives at least once. The provider deduplicates by {@code decisionId}, which is the
- * same in every repetition, which gives at most once.
+ * stored cursor has passed it, which gives at least once. Every repetition has the same {@code decisionId}, which gives at
+ * most once: the {@link PayoutLedger} knows the completed payouts, and the provider deduplicates an interrupted one.
  */
 public final class RefundService {
     private static final String STREAM = "transactions";
     private static final String DECISION = "refund";
 
+    /** Providers forget idempotency keys, typically after 24 hours. */
+    private static final Duration MAX_RETRY_AGE = Duration.ofHours(23);
+
     private final VelocityClient client;
     private final PaymentProvider provider;
     private final Path cursorFile;
+    private final PayoutLedger ledger;
 
+    /** The ledger is the directory {@code ledger} next to {@code cursorFile}. */
     public RefundService(VelocityClient client, PaymentProvider provider, Path cursorFile) {
         this.client = client;
         this.provider = provider;
         this.cursorFile = cursorFile;
+        ledger = new PayoutLedger(cursorFile.resolveSibling("ledger"));
     }
 
     /** Decides a refund and pays it if it is approved. A repeated {@code refundId} gives the same outcome. */
@@ -59,12 +66,21 @@ public final class RefundService {
 
     // replayed() is not checked: the attempt that executed the decision may have crashed before it paid.
     private void payIfApproved(DecisionResult outcome) throws IOException {
-        if (outcome.approved() && outcome.decision().equals(DECISION)) {
-            long amountCents =
-                    (Long) Objects.requireNonNull(outcome.parameters().get("amount"));
-            // The card is sensitive, so outcome.key() is its hash. The provider knows the card by the charge.
-            provider.payRefund(outcome.decisionId(), Objects.requireNonNull(outcome.eventId()), amountCents);
+        UUID decisionId = outcome.decisionId();
+        if (!outcome.approved() || !outcome.decision().equals(DECISION) || ledger.isPaid(decisionId)) {
+            return;
         }
+        Instant firstAttempt = ledger.recordAttempt(decisionId);
+        if (firstAttempt.plus(MAX_RETRY_AGE).isBefore(Instant.now())) {
+            System.err.printf(
+                    "service: the payout of %s was interrupted at %s, too long ago to repeat; check it with the provider%n",
+                    decisionId, firstAttempt);
+            return;
+        }
+        long amountCents = (Long) Objects.requireNonNull(outcome.parameters().get("amount"));
+        // The card is sensitive, so outcome.key() is its hash. The provider knows the card by the charge.
+        provider.payRefund(decisionId, Objects.requireNonNull(outcome.eventId()), amountCents);
+        ledger.recordPayout(decisionId);
     }
 
     private void storeCursor(String cursor) throws IOException {

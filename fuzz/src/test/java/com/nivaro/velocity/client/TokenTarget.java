@@ -8,15 +8,18 @@ import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.OpaqueText;
+import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 
-/** Parses the input as text, and as the content of a token and of a cursor with a valid checksum. */
+/** Parses the input as text, and as the content of a token, a cursor and a mark with a valid checksum. */
 public final class TokenTarget implements FuzzTarget {
     private static final String STREAM = "transactions";
+    private static final Lineage LINEAGE =
+            new Lineage(List.of(new Lineage.Partition(9, List.of(new Timeline(Inputs.LAYOUT.getClusterId(), 0)))));
 
     @Override
     public List<byte[]> createSeeds() {
@@ -25,7 +28,15 @@ public final class TokenTarget implements FuzzTarget {
         token.write(tokenContent);
         ByteWriter cursorContent = new ByteWriter().writeString(STREAM);
         token.write(cursorContent);
-        return List.of(token.toString().getBytes(ISO_8859_1), tokenContent.toByteArray(), cursorContent.toByteArray());
+        return List.of(
+                token.toString().getBytes(ISO_8859_1),
+                tokenContent.toByteArray(),
+                cursorContent.toByteArray(),
+                new ByteWriter()
+                        .writeString(STREAM)
+                        .writeList(List.of(token, token), Token::write)
+                        .toByteArray(),
+                new ByteWriter().writeLong(1).writeVarLong(1).writeVarLong(5).toByteArray());
     }
 
     @Override
@@ -38,6 +49,18 @@ public final class TokenTarget implements FuzzTarget {
         assertRoundTripOrRefusal(
                 encodeContent(OpaqueText.OUTCOME_CURSOR, input),
                 text -> OutcomeCursor.parse(text, STREAM, Inputs.LAYOUT.getClusterId()));
+        try {
+            OutcomeCursor cursor = OutcomeCursor.parse(
+                    encodeContent(OpaqueText.FORKED_OUTCOME_CURSOR, input), STREAM, Inputs.LAYOUT.getClusterId());
+            assertThat(OutcomeCursor.parse(cursor.toString(), STREAM, Inputs.LAYOUT.getClusterId()))
+                    .isEqualTo(cursor);
+        } catch (VelocityException refusal) {
+            assertThat(refusal.getCode()).isEqualTo(ErrorCode.INVALID_TOKEN);
+        }
+        assertRoundTripOrRefusal(encodeContent(OpaqueText.HISTORY_MARK, input), text -> {
+            var _ = LINEAGE.hasForkedSince(text);
+            return text;
+        });
     }
 
     private static String encodeContent(OpaqueText format, byte[] content) {

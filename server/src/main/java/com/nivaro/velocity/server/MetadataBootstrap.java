@@ -10,6 +10,7 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.creation.EmptyNode;
 import com.nivaro.velocity.server.creation.FounderDisk;
 import com.nivaro.velocity.server.creation.NodeCalls;
+import com.nivaro.velocity.server.creation.RestoredMap;
 import com.nivaro.velocity.server.http.HttpGateway;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
@@ -38,7 +39,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Finds the metadata with which a node starts: its own copy, else a configured node's. Only {@code velocity cluster init}
- * makes metadata from the configuration.
+ * and {@code velocity restore} make metadata from the configuration.
  */
 final class MetadataBootstrap {
     private static final Logger LOGGER = LoggerFactory.getLogger(MetadataBootstrap.class);
@@ -84,6 +85,7 @@ final class MetadataBootstrap {
     private void waitForState() throws IOException {
         ClusterView view = new ClusterView(config.createInitialMetadata(), config);
         String zone = config.layout().getNode(config.nodeId()).zone();
+        RestoredMap restoredMap = new RestoredMap(config);
         try (NodeSecurity security = new NodeSecurity(config.security(), config.nodeId());
                 MetricsRegistry registry = new MetricsRegistry();
                 Acceptor acceptor = new Acceptor(
@@ -99,13 +101,30 @@ final class MetadataBootstrap {
                     if (tls != null) {
                         tls.reloadFiles();
                     }
-                } while (emptyNode.getSnapshot() == null && !fetchState());
+                } while (emptyNode.getSnapshot() == null && !obtainState(restoredMap));
                 emptyNode.serveInitialization(HANDOFF_PERIOD);
             }
         } catch (InterruptedException exception) {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while waiting for the cluster map");
         }
+    }
+
+    /** Stores a peer's state, or else that of this node's restore if it wins. Returns whether there was one. */
+    private boolean obtainState(RestoredMap restoredMap) throws IOException {
+        // In this order, a peer that counts as waiting has not stored a map before.
+        MetadataState proposal = restoredMap.findWinningProposal(calls);
+        if (fetchState()) {
+            return true;
+        }
+        if (proposal != null) {
+            emptyNode.adoptState(proposal);
+            LOGGER.info(
+                    "node {} starts the restored cluster as {}",
+                    config.nodeId(),
+                    proposal.layout().getClusterId());
+        }
+        return proposal != null;
     }
 
     /** Stores the newest state that a configured node has, and returns whether there was one. */

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.RestoredReplicas;
@@ -12,6 +13,7 @@ import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.creation.RestoredMap;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
@@ -21,6 +23,7 @@ import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.PrivateFiles;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
@@ -37,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Fills the data directory of one node of a new cluster from a backup. Every replica gets the same state. */
 public final class NodeRestore {
@@ -56,6 +60,9 @@ public final class NodeRestore {
     private final BackupSettings settings;
     private final Schema schema;
 
+    /** No earlier restore can have used this id. */
+    private @Nullable UUID createdClusterId;
+
     NodeRestore(BackupDirectory source, BackupCatalog catalog) {
         this.source = source;
         this.catalog = catalog;
@@ -74,9 +81,10 @@ public final class NodeRestore {
     /** Returns a random id whose last group names the backup, so that one cluster cannot be made of two backups. */
     public UUID createClusterId() {
         UUID random = UUID.randomUUID();
-        return new UUID(
+        createdClusterId = new UUID(
                 random.getMostSignificantBits(),
                 (random.getLeastSignificantBits() & ~CLUSTER_ID_SUFFIX_MASK) | getClusterIdSuffix());
+        return createdClusterId;
     }
 
     public BackupSummary getSummary() {
@@ -93,7 +101,7 @@ public final class NodeRestore {
         for (int partition : config.getPartitions()) {
             source.requireFiles(catalog, partition);
         }
-        Path marker = Files.createDirectories(config.dataDirectory()).resolve(MARKER_NAME);
+        Path marker = PrivateFiles.createDirectories(config.dataDirectory()).resolve(MARKER_NAME);
         if (!Files.exists(marker)) {
             requireEmptyDirectory(config.dataDirectory());
             Files.createFile(marker);
@@ -172,12 +180,29 @@ public final class NodeRestore {
         return stored;
     }
 
+    /** A configured id may have been used before, so the cluster then gets a random one when its nodes start. */
+    private MetadataSnapshot writeMetadata(NodeConfig config, DataDirectory directory) throws IOException {
+        ClusterLayout configured = config.layout();
+        boolean isIdNew = configured.getClusterId().equals(createdClusterId);
+        UUID incarnation = isIdNew ? configured.getClusterId() : UUID.randomUUID();
+        var layout = new ClusterLayout(incarnation, configured.getPartitionCount(), configured.getNodes());
+        var metadata = new MetadataSnapshot(
+                LogPoint.EMPTY,
+                MetadataState.createInitial(layout, config.schemaText())
+                        .withSchemas(settings.schemas())
+                        .withFounderChecksum(incarnation.hashCode()));
+        if (isIdNew) {
+            new MetadataFile(directory.getMetadataFile()).writeSnapshot(metadata);
+        } else {
+            new RestoredMap(config).writeProposal(metadata);
+        }
+        return metadata;
+    }
+
     private void initializeLog(NodeConfig config, DataDirectory directory, Map<Integer, StoredPartition> partitions)
             throws IOException {
         var checkpoints = new NodeRecovery.Checkpoints(partitions, Map.of());
-        var metadata = new MetadataSnapshot(
-                LogPoint.EMPTY, config.createInitialMetadata().withSchemas(settings.schemas()));
-        new MetadataFile(directory.getMetadataFile()).writeSnapshot(metadata);
+        MetadataSnapshot metadata = writeMetadata(config, directory);
         try (WriteAheadLog log = NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, metadata)) {
             ShardLog shard = log.openShard(Runnable::run, () -> {});
             partitions.forEach((partition, stored) -> RestoredReplicas.initializeLog(

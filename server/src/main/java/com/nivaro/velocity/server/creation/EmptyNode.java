@@ -35,6 +35,7 @@ public final class EmptyNode implements ConnectionRouter {
     private final long incarnation = random.nextLong();
     private final BlockingQueue<IncomingConnection> initializationRequests =
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
+    private final boolean isRestored;
     private boolean knowsCluster;
     private @Nullable MetadataSnapshot snapshot;
 
@@ -43,6 +44,7 @@ public final class EmptyNode implements ConnectionRouter {
         this.calls = calls;
         config = disk.config();
         knowsCluster = disk.hasData();
+        isRestored = new RestoredMap(config).hasProposal();
     }
 
     /** Returns the durable first map, once there is one. */
@@ -64,6 +66,10 @@ public final class EmptyNode implements ConnectionRouter {
     }
 
     public synchronized String describeProblem() {
+        if (isRestored) {
+            return "node %s was restored from a backup, and waits until a majority of the configured nodes has started"
+                    .formatted(config.nodeId());
+        }
         return knowsCluster
                 ? "node %s waits for the cluster map; start a member of the cluster, and list it in nodes"
                         .formatted(config.nodeId())

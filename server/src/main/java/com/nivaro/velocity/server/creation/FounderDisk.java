@@ -55,6 +55,7 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
     /** Must precede the start of any replica, also after a crash in {@link #storeFirstState}. */
     public void finishFounding() throws IOException {
         Files.deleteIfExists(getFounderFile());
+        new RestoredMap(config).deleteProposal();
         syncDirectory();
     }
 

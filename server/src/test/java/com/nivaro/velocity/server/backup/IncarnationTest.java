@@ -1,0 +1,187 @@
+package com.nivaro.velocity.server.backup;
+
+import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.Lineage;
+import com.nivaro.velocity.client.OutcomePage;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.config.NodeConfig;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What clients keep through a restore or an accepted data loss: tokens, feed cursors, marks and connections. */
+@Tag("extended")
+final class IncarnationTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void startsANewIncarnationEachTimeOneBackupIsRestoredWithOneConfiguration() throws Exception {
+        Path backups = directory.resolve("backups");
+        FeedConsumer consumer = new FeedConsumer();
+        String keptMark;
+        String lostMark;
+        try (var source = new InProcessCluster(Files.createDirectory(directory.resolve("source")), "")) {
+            source.startAllNodes();
+            try (VelocityClient client = source.connectClient()) {
+                refundCharges(client, 0, 20);
+                keptMark = client.markHistory().getMark();
+                new BackupRun(client, backups, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup();
+                refundCharges(client, 20, 50);
+                lostMark = client.markHistory().getMark();
+                consumer.assertNextOutcomes(client, 0, 50);
+            }
+        }
+        UUID configuredId = new StoredBackups(backups).openBackup(null).createClusterId();
+        try (var cluster =
+                new InProcessCluster(Files.createDirectory(directory.resolve("restored")), "", configuredId)) {
+            cluster.disableFounding();
+            restoreCluster(cluster, backups, List.of(3, 2, 1));
+            try (VelocityClient firstClient = cluster.connectClient()) {
+                firstClient.acceptRestore();
+                Token token = refundCharges(firstClient, 100, 140);
+                consumer.assertNextOutcomes(firstClient, 100, 140);
+                String firstMark = firstClient.markHistory().getMark();
+
+                cluster.stopAllNodes();
+                for (int nodeId : InProcessCluster.NODE_IDS) {
+                    cluster.deleteData(nodeId, "");
+                }
+                // Node 1 has an empty disk, and gets the map and the data from the others.
+                restoreCluster(cluster, backups, List.of(2, 3));
+                try (VelocityClient client = cluster.connectClient()) {
+                    client.acceptRestore();
+                    refundCharges(client, 200, 260);
+                    consumer.assertNextOutcomes(client, 200, 260);
+                    assertRefused(
+                            ErrorCode.INVALID_TOKEN,
+                            () -> client.read(STREAM, "card", "card-0", ReadOptions.DEFAULTS.withMinPosition(token)));
+                    Lineage lineage = client.markHistory();
+                    assertThat(List.of(keptMark, lostMark, firstMark))
+                            .allMatch(lineage::hasForkedSince)
+                            .filteredOn(lineage::contains)
+                            .containsExactly(keptMark);
+                }
+                assertRefused(ErrorCode.INCOMPATIBLE, () -> firstClient.read(STREAM, "card", "card-0"));
+            }
+        }
+    }
+
+    @Test
+    void continuesTheFeedWhereAnAcceptedDataLossHasForkedIt() throws Exception {
+        FeedConsumer consumer = new FeedConsumer();
+        try (var cluster = new InProcessCluster(directory, "")) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                refundCharges(client, 0, 20);
+                String keptMark = client.markHistory().getMark();
+                client.readOutcomes(STREAM, null, 1, ReadOptions.DEFAULTS.withPinnedNode(3));
+                cluster.stopNode(3);
+                refundCharges(client, 20, 50);
+                String lostMark = client.markHistory().getMark();
+                consumer.assertNextOutcomes(client, 0, 50);
+
+                cluster.stopAllNodes();
+                cluster.startNode(3);
+                for (int nodeId : List.of(1, 2)) {
+                    cluster.deleteData(nodeId, "");
+                    cluster.startNode(nodeId);
+                }
+                InProcessCluster.waitUntil("the loss is accepted", () -> {
+                    InProcessCluster.NODE_IDS.forEach(nodeId -> client.acceptDataLossAsync(nodeId)
+                            .exceptionally(_ -> null)
+                            .join());
+                    return client.getStatus().isHealthy();
+                });
+                consumer.assertNextOutcomes(client, 0, 0);
+                refundCharges(client, 100, 160);
+                client.checkpoint();
+                cluster.stopAllNodes();
+                cluster.startAllNodes();
+                consumer.assertNextOutcomes(client, 100, 160);
+                Lineage lineage = client.markHistory();
+                assertThat(List.of(keptMark, lostMark))
+                        .allMatch(lineage::hasForkedSince)
+                        .filteredOn(lineage::contains)
+                        .containsExactly(keptMark);
+            }
+        }
+    }
+
+    private static final class FeedConsumer {
+        private @Nullable String cursor;
+
+        void assertNextOutcomes(VelocityClient client, int firstNumber, int endNumber) {
+            List<String> keys = new ArrayList<>();
+            OutcomePage page;
+            do {
+                page = client.readOutcomes(STREAM, cursor, 7, ReadOptions.DEFAULTS);
+                page.outcomes().forEach(outcome -> keys.add(outcome.idempotencyKey()));
+                cursor = page.cursor();
+            } while (!page.outcomes().isEmpty());
+            assertThat(keys)
+                    .containsExactlyInAnyOrderElementsOf(IntStream.range(firstNumber, endNumber)
+                            .mapToObj(number -> "refund-" + number)
+                            .toList());
+        }
+    }
+
+    private static Token refundCharges(VelocityClient client, int firstNumber, int endNumber) {
+        return IntStream.range(firstNumber, endNumber)
+                .mapToObj(number -> {
+                    client.append(STREAM, PaymentTraffic.createCharge(number + 1));
+                    return client.decide(STREAM, PaymentTraffic.createRefund(number, number + 1))
+                            .getToken();
+                })
+                .reduce(Token::merge)
+                .orElseThrow();
+    }
+
+    /** Opens the backup for each node, as separate commands do, and starts all nodes at once. */
+    private static void restoreCluster(InProcessCluster cluster, Path backups, List<Integer> restoredNodeIds)
+            throws Exception {
+        for (int nodeId : restoredNodeIds) {
+            new StoredBackups(backups)
+                    .openBackup(null)
+                    .restoreNode(NodeConfig.load(cluster.getConfigFile(nodeId)), _ -> {});
+        }
+        try (ExecutorService pool = Executors.newCachedThreadPool()) {
+            BackgroundTasks.requireSuccess(pool.invokeAll(
+                    InProcessCluster.NODE_IDS.stream()
+                            .<Callable<Integer>>map(nodeId -> () -> {
+                                cluster.startNode(nodeId);
+                                return nodeId;
+                            })
+                            .toList(),
+                    1,
+                    TimeUnit.MINUTES));
+        }
+        cluster.startAllNodes();
+    }
+
+    private static void assertRefused(ErrorCode code, Runnable call) {
+        assertThatThrownBy(call::run)
+                .isInstanceOfSatisfying(
+                        VelocityException.class,
+                        refusal -> assertThat(refusal.getCode()).isEqualTo(code));
+    }
+}
