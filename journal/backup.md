@@ -46,6 +46,19 @@ identify content either: each replica numbers its own files, and starts again af
 size and last 16 KiB, where RocksDB keeps a unique id and a chunk file its running checksum. Only a partial file uses the block offers.
 Hard links between backups were rejected because many network file systems lack them.
 
+## Order, verification and pruning
+
+Ids were the time of the command's machine, so a clock that was a day ahead made `prune` delete the newer backup. The order is now a sequence number, which is
+part of the file name so that a damaged catalog keeps its position. Log time was considered, but it can be set back. Backups of 0.1.0 have no number,
+and are ordered by the sum of their checkpoints' log indexes.
+
+Verification skipped RocksDB's `MANIFEST` and `CURRENT`, and the catalog's checksum was computed after the damage. Parsing the `MANIFEST` would duplicate
+RocksDB's format, so the checkpoint is opened read-only through symbolic links instead. That alone is not enough, because RocksDB can take damage at the end of the
+file for an interrupted write; the sequence number of the last ingested file is compared too.
+
+A backup retried a node with a frozen disk for minutes, because that replica still reports itself as current. A step now has 15 s, which doubles after each
+timeout, and the replicas that missed it rank last. Switching after every failure was rejected: replicas share no files, so a restart would cost a full copy.
+
 ## Measurements
 
 One run each, with 3 nodes and 12 partitions on one 32-core machine whose load average from other work was about 50. Times include the
