@@ -4,7 +4,13 @@ package com.nivaro.velocity.processor;
 public interface RecordExpiry {
     long NEVER = Long.MAX_VALUE;
 
+    /** Returns the log time, or the earlier time at which the retention horizon has paused. */
     long logTime();
+
+    /** Returns whether the purge times of the records of earlier checkpoints are too late. */
+    default boolean isRetentionShortened() {
+        return false;
+    }
 
     /** Returns whether the record has expired at {@link #logTime}. */
     boolean isExpired(byte[] key, byte[] value);

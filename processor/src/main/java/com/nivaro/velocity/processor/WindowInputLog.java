@@ -18,6 +18,7 @@ final class WindowInputLog {
     private long inputBytes;
     private long totalBytes;
     private long expiryTime;
+    private boolean isRewound;
 
     void addInput(byte[] array, int offset, int length, long inputExpiryTime) {
         if (openChunk.getSize() + length > CHUNK_BYTES) {
@@ -30,6 +31,17 @@ final class WindowInputLog {
         inputBytes += length;
         totalBytes += length;
         expiryTime = Math.max(expiryTime, inputExpiryTime);
+    }
+
+    void recordRewind() {
+        isRewound = true;
+    }
+
+    /** Returns whether log time has been set back since the last call, so that later inputs can expire earlier. */
+    boolean takeRewind() {
+        boolean wasRewound = isRewound;
+        isRewound = false;
+        return wasRewound;
     }
 
     long getInputBytes() {

@@ -40,6 +40,10 @@ final class WindowSnapshots {
 
     /** Returns the {@link CheckpointCut#logTime} of a cut, and starts a pass unless one is running. */
     long beginCheckpoint(long logTime) {
+        if (inputLog.takeRewind()) {
+            pendingTables.clear();
+            completePassStartTime = 0;
+        }
         if (!hasTables) {
             return logTime;
         }

@@ -29,9 +29,11 @@ public abstract class AggregateTable implements AutoCloseable {
 
     private final long[] searchKey = {0, Long.MIN_VALUE, Long.MIN_VALUE};
     private final int entryLongs;
+    private final TableClock clock;
 
     AggregateTable(TimeWindow window, SortedEntries.Layout layout) {
         this.window = window;
+        clock = new TableClock(window);
         entryLongs = layout.entryLongs();
         trees = new TreeTable(layout, window, allocator, blocks, this::releaseEntry);
         entries = trees.getEntries();
@@ -39,7 +41,8 @@ public abstract class AggregateTable implements AutoCloseable {
 
     /** Adds a number, unless {@code time} has expired at {@code logTime}. Only a sum uses {@code high}. */
     public final void addNumber(WindowKey key, long time, long low, long high, long logTime) {
-        long cutoff = window.getCutoff(logTime);
+        clock.addEventTime(time);
+        long cutoff = getCutoff(logTime);
         if (time > cutoff) {
             entry[0] = getEntryTime(time);
             loadNumber(low, high);
@@ -49,7 +52,8 @@ public abstract class AggregateTable implements AutoCloseable {
 
     /** Like {@link #addNumber}, for a string in the {@code text} encoding. */
     public final void addText(WindowKey key, long time, byte[] array, int offset, int length, long logTime) {
-        long cutoff = window.getCutoff(logTime);
+        clock.addEventTime(time);
+        long cutoff = getCutoff(logTime);
         if (time > cutoff) {
             entry[0] = getEntryTime(time);
             loadText(array, offset, length);
@@ -59,7 +63,7 @@ public abstract class AggregateTable implements AutoCloseable {
 
     /** Consumes the entries of one {@link SnapshotCursor#writeSlice}. */
     public final void restoreEntries(WindowKey key, ByteReader snapshot, long logTime) {
-        long cutoff = window.getCutoff(logTime);
+        long cutoff = getCutoff(logTime);
         while (snapshot.hasRemaining()) {
             entry[0] = snapshot.readVarLong();
             if (entry[0] < 0 || entry[0] > Descriptor.MAX_TIME) {
@@ -79,7 +83,7 @@ public abstract class AggregateTable implements AutoCloseable {
     public final void loadResult(WindowKey key, long asOf, long[] results, int resultIndex) {
         results[resultIndex] = 0;
         results[resultIndex + 1] = 0;
-        long cutoff = window.getCutoff(asOf);
+        long cutoff = getCutoff(asOf);
         if (trees.tryOpenKey(key, cutoff)) {
             computeResult(cutoff, results, resultIndex);
             trees.closeUnchanged();
@@ -91,8 +95,16 @@ public abstract class AggregateTable implements AutoCloseable {
         allocator.close();
     }
 
+    public final TableClock getClock() {
+        return clock;
+    }
+
+    final long getCutoff(long asOf) {
+        return window.getCutoff(clock.getTime(asOf));
+    }
+
     boolean sweepSlice(long logTime) {
-        return trees.sweepSlice(logTime, window.getCutoff(logTime));
+        return trees.sweepSlice(logTime, getCutoff(logTime));
     }
 
     long getEntryTime(long eventTime) {

@@ -39,7 +39,7 @@ public final class DistinctTable extends AggregateTable {
     @Override
     boolean sweepSlice(long logTime) {
         boolean isBehind = super.sweepSlice(logTime);
-        return indexes.sweepSlice(logTime, window.getCutoff(logTime)) || isBehind;
+        return indexes.sweepSlice(logTime, getCutoff(logTime)) || isBehind;
     }
 
     @Override

@@ -42,7 +42,7 @@ public final class SnapshotCursor {
      * and entries for {@link AggregateTable#restoreEntries}; otherwise nothing.
      */
     public boolean writeSlice(int tableIndex, long logTime, ByteWriter writer) {
-        long cutoff = table.window.getCutoff(logTime);
+        long cutoff = table.getCutoff(logTime);
         if (!isKeyIncomplete) {
             if (!pendingKeys.hasRemaining()) {
                 segmentKeys.clear();

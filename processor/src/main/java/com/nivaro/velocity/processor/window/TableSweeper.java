@@ -33,8 +33,8 @@ final class TableSweeper {
         if (logTime > sweepLogTime) {
             double passCount = (double) (logTime - sweepLogTime) / sweepPassMillis;
             duePositionCount = Math.min(POSITION_COUNT, duePositionCount + passCount * POSITION_COUNT);
-            sweepLogTime = logTime;
         }
+        sweepLogTime = logTime;
         if (contents.freeDetachedNodes(DETACHED_NODES_PER_SWEEP) || blocks.flushSlice()) {
             return true;
         }

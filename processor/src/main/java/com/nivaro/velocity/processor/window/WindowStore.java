@@ -5,6 +5,7 @@ import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * the added events whose time is greater than {@code asOf - windowMillis}. Not thread-safe.
  *
  * <p>Columns are numbered across all windows in their order. A totals array holds a 128-bit (low, high) pair per
- * column. {@code logTime} never decreases between calls, and times are within 2^47 ms (4,400 years) of 0.
+ * column. {@code logTime} decreases only with a new completion time for each {@link TableClock}, and times are within 2^47 ms (4,400 years) of 0.
  *
  * <p>For a batch of up to {@link #MAX_PREFETCH_COUNT} keys, call {@link #prefetch} for all, then {@link #add} or {@link
  * #read} for each. Prefetching is optional and affects no result.
@@ -62,6 +63,23 @@ public final class WindowStore implements AutoCloseable {
                 .filter(table -> table.hasAnyColumn(liveColumns))
                 .toArray(WindowTable[]::new);
         otherTables = aggregateTables.toArray(AggregateTable[]::new);
+    }
+
+    /** Returns the clocks of all tables, in an order that only the schema determines. */
+    public List<TableClock> listClocks() {
+        return Stream.concat(
+                        Arrays.stream(tables).map(WindowTable::getClock),
+                        Arrays.stream(otherTables).map(AggregateTable::getClock))
+                .toList();
+    }
+
+    /** Returns the clock of a window of exact totals. Windows of equal length have equal clocks. */
+    public TableClock getClock(TimeWindow window) {
+        return Arrays.stream(tables)
+                .map(WindowTable::getClock)
+                .filter(clock -> clock.getWindow().equals(window))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns the {@code hash} argument of the other methods for this key. */

@@ -12,12 +12,14 @@ final class WindowTable implements AutoCloseable {
     private final EntrySequence sequences;
     private final KeyTable keys;
     private final TableSweeper sweeper;
+    private final TableClock clock;
 
     /** {@code firstColumn} is the index of this window's first column among those of its store. */
     WindowTable(WindowSpec window, int firstColumn) {
         this.firstColumn = firstColumn;
         windowMillis = window.windowMillis();
         columnCount = window.columnCount();
+        clock = new TableClock(new TimeWindow.Sliding(windowMillis, 1));
         sequences = new EntrySequence(new EntryCodec(window), blocks);
         keys = new KeyTable(allocator, blocks, sequences);
         sweeper = new TableSweeper(keys, sequences, blocks, windowMillis);
@@ -25,6 +27,10 @@ final class WindowTable implements AutoCloseable {
 
     boolean hasAnyColumn(BitSet columns) {
         return !columns.get(firstColumn, firstColumn + columnCount).isEmpty();
+    }
+
+    TableClock getClock() {
+        return clock;
     }
 
     KeyTable getKeys() {
@@ -49,6 +55,7 @@ final class WindowTable implements AutoCloseable {
 
     /** Returns the key's sequence, or {@link KeyTable#NOT_FOUND} if the key is absent and the event has expired. */
     long addEvent(int hash, byte[] array, int offset, int length, long eventTime, long[] values, long logTime) {
+        clock.addEventTime(eventTime);
         long cutoff = getCutoff(logTime);
         long sequence = keys.findSequence(hash, array, offset, length);
         if (eventTime > cutoff) {
@@ -78,6 +85,7 @@ final class WindowTable implements AutoCloseable {
     }
 
     private long getCutoff(long asOf) {
-        return Math.clamp(Math.subtractExact(asOf, windowMillis), Descriptor.MIN_TIME, Descriptor.MAX_TIME);
+        return Math.clamp(
+                Math.subtractExact(clock.getTime(asOf), windowMillis), Descriptor.MIN_TIME, Descriptor.MAX_TIME);
     }
 }

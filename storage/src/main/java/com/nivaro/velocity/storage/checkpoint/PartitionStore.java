@@ -59,6 +59,9 @@ public final class PartitionStore implements AutoCloseable {
     /** The running purge of {@link #store}. Guarded by {@link #updateLock}. */
     private @Nullable StorePurge purge;
 
+    /** That of the last checkpoint that shortened a retention. Guarded by {@link #updateLock}. */
+    private @Nullable RecordExpiry shortenedExpiry;
+
     private interface StoreAction<T extends @Nullable Object> {
         T applyTo(StoreDirectory store) throws IOException;
     }
@@ -164,6 +167,11 @@ public final class PartitionStore implements AutoCloseable {
                     }
                     throw failure;
                 }
+                if (cut.recordExpiry().isRetentionShortened()) {
+                    // A purge with the longer retention would replace the purge time that is now due.
+                    purge = null;
+                    shortenedExpiry = cut.recordExpiry();
+                }
                 if (purge != null && manifest.recordSequence() == manifest.sequence()) {
                     purge.addCheckpoint(current.getRecordFile(manifest.sequence()));
                 }
@@ -190,7 +198,9 @@ public final class PartitionStore implements AutoCloseable {
         Path directory = Files.createTempDirectory(paths.root(), "purge-");
         try (StorePurge started = callWithLock(updateLock, current -> {
             completeCheckpoint(current);
-            purge = new StorePurge(current, directory, rocksOptions, expiry, transferPacer);
+            RecordExpiry latest =
+                    shortenedExpiry != null && shortenedExpiry.logTime() >= expiry.logTime() ? shortenedExpiry : expiry;
+            purge = new StorePurge(current, directory, rocksOptions, latest, transferPacer);
             return purge;
         })) {
             started.copyDatabase();

@@ -89,7 +89,7 @@ final class StoreDirectory implements AutoCloseable {
         long sequence = previous.sequence() + 1;
         long recordSequence = previous.recordSequence();
         List<FilterStage> filterStages = previous.filterStages();
-        long purgeTime = previous.purgeTime();
+        long purgeTime = cut.recordExpiry().isRetentionShortened() && recordSequence > 0 ? 0 : previous.purgeTime();
         RecordCursor cursor = cut.records().sortRecords();
         if (cursor.getRecordCount() > 0) {
             long[] hashes = new long[cursor.getRecordCount()];

@@ -11,10 +11,22 @@ import org.jspecify.annotations.Nullable;
 final class IndexExpiry implements RecordExpiry {
     private final long logTime;
     private @Nullable Callable<?> hook;
+    private boolean isRetentionShortened;
 
     IndexExpiry(long logTime, @Nullable Callable<?> hook) {
         this.logTime = logTime;
         this.hook = hook;
+    }
+
+    static IndexExpiry createShortened(long logTime) {
+        IndexExpiry expiry = new IndexExpiry(logTime, null);
+        expiry.isRetentionShortened = true;
+        return expiry;
+    }
+
+    @Override
+    public boolean isRetentionShortened() {
+        return isRetentionShortened;
     }
 
     @Override

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.processor.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.raft.LogPoint;
@@ -82,6 +83,10 @@ final class StoreFixture implements AutoCloseable {
     }
 
     void writeCheckpoint(long index) throws IOException {
+        writeCheckpoint(index, new IndexExpiry(index, null));
+    }
+
+    void writeCheckpoint(long index, RecordExpiry expiry) throws IOException {
         try (var records = new RecordGeneration(index)) {
             byte[] value = encodeIndex(index);
             for (int i = 0; i < recordCount; i++) {
@@ -89,8 +94,7 @@ final class StoreFixture implements AutoCloseable {
                 records.put(key, 0, key.length, value, 0, value.length);
             }
             records.put(SHARED_KEY, 0, 1, value, 0, value.length);
-            var cut = new CheckpointCut(
-                    records, List.of(value), index + WINDOW_COUNT, index, () -> value, new IndexExpiry(index, null));
+            var cut = new CheckpointCut(records, List.of(value), index + WINDOW_COUNT, index, () -> value, expiry);
             store.writeCheckpoint(new LogPoint(index, index + 7, value), cut);
         }
     }

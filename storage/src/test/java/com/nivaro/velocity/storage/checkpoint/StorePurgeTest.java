@@ -51,6 +51,21 @@ class StorePurgeTest {
     }
 
     @Test
+    void isDueAfterTheRetentionIsShortenedDuringAPurge() throws IOException {
+        try (var fixture = new StoreFixture(directory, 10)) {
+            fixture.writeCheckpointsThrough(2);
+            fixture.store.purgeRecords(new IndexExpiry(1, () -> {
+                fixture.writeCheckpoint(3, IndexExpiry.createShortened(3));
+                return null;
+            }));
+            fixture.reopenStore();
+            assertThat(fixture.store.isPurgeDue(new IndexExpiry(0, null))).isTrue();
+            fixture.store.purgeRecords(new IndexExpiry(2, null));
+            assertThat(fixture.store.isPurgeDue(new IndexExpiry(2, null))).isFalse();
+        }
+    }
+
+    @Test
     void changesNothingIfTheStoreClosesDuringAPurge() throws IOException {
         try (var fixture = new StoreFixture(directory, RECORD_COUNT)) {
             fixture.writeCheckpointsThrough(2);
