@@ -25,8 +25,10 @@ final class KeyStateRecord {
 
     /** Loads the stored values and the defaults into {@code values}, and returns it. */
     static FieldValues loadFields(byte[] value, FieldValues values) {
-        ByteReader reader = FormatVersions.readVersion(new ByteReader(value), VERSION, "key state record");
-        values.loadFields(reader.getArray(), reader.getOffset(), reader.getRemaining());
+        if (value.length == 0 || value[0] != VERSION) {
+            FormatVersions.readVersion(new ByteReader(value), VERSION, "key state record");
+        }
+        values.loadFields(value, 1, value.length - 1);
         return values;
     }
 }

@@ -10,6 +10,8 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.util.HexFormat;
 import java.util.List;
@@ -49,6 +51,9 @@ class DecisionRulesTest {
                       - {condition: "aggregates.day + event.amount <= 1000", reason: over}
                   spread: {target: append, require: [{condition: "aggregates.merchants < 5", reason: over}]}
                   ratio: {target: append, require: [{condition: "1.0 / double(aggregates.day) >= 2.0", reason: low}]}
+                  listed:
+                    target: append
+                    require: [{condition: "aggregates.day < {'4000': 5}[event.card] && event.id in ['e1']", reason: over}]
                   refund:
                     target: event
                     parameters: {amount: {type: int, default: 500}, note: {type: string, optional: true}}
@@ -136,6 +141,28 @@ class DecisionRulesTest {
         applyLegacyCommand(APPEND, encodeAppend("day", "e1", MIDNIGHT - 1));
         applyLegacyCommand(APPEND, encodeAppend("day", "e2", MIDNIGHT - 1));
         assertThat(readFeed()).extracting(Answers.Outcome::reason).containsExactly("", "");
+    }
+
+    @Test
+    void approvesWithoutAllocating() {
+        ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+        DecisionBody body = DecisionBody.decode(requests.encodeDecision("listed", "", "4000", "e1", Map.of()));
+        ByteWriter record = new ByteWriter();
+        EventRecord.writeHeader(true, MIDNIGHT, 1, 1, record);
+        EventRecord event = EventRecord.decode(record.toByteArray());
+        DecisionEvaluator evaluator = new DecisionEvaluator(requests.getStream());
+        try (PartitionComponents components = PartitionComponents.createEmpty(SCHEMA, 0, 1, 1)) {
+            KeyWindows primary = components.windows().getWindows(0, 0);
+            long lowestBytes = Long.MAX_VALUE;
+            for (int round = 0; round < 10; round++) {
+                long startBytes = threads.getCurrentThreadAllocatedBytes();
+                DecisionEvaluator.Verdict verdict =
+                        evaluator.evaluateDecision(body, event, KeyStateRecord.EMPTY, primary, MIDNIGHT, false);
+                lowestBytes = Math.min(lowestBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
+                assertThat(verdict.isApproved()).isTrue();
+            }
+            assertThat(lowestBytes).isZero();
+        }
     }
 
     private void applyLegacyCommand(FrameType type, byte[] body) {
