@@ -12,16 +12,19 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.channels.FileChannel;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -36,6 +39,9 @@ final class ReleasedDataTest {
     /** Members that depend on the time of the request. */
     private static final Set<String> VARYING_MEMBERS = Set.of("as_of", "position", "token", "detail");
 
+    @AutoClose
+    private static FileChannel lockChannel;
+
     @TempDir
     Path directory;
 
@@ -47,6 +53,15 @@ final class ReleasedDataTest {
     private InProcessCluster cluster;
 
     private JsonNode recording;
+
+    /** The recorded cluster id names the nodes' markers, which builds in other checkouts would share. */
+    @BeforeAll
+    static void excludeOtherBuilds() throws IOException {
+        Path lockFile = Path.of(
+                System.getProperty("java.io.tmpdir"), "velocity-released-data-" + System.getProperty("user.name"));
+        lockChannel = FileChannel.open(lockFile, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+        lockChannel.lock();
+    }
 
     @BeforeEach
     void readRecording() throws IOException {
