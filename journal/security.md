@@ -47,6 +47,47 @@ AES would need CMAC around it and a `Cipher` per thread. A library for SipHash-1
 Encoding a 16-digit card takes 29 to 43 ns in the clear and 102 to 173 ns hashed, in the client. The difference beyond the hash is a
 round trip through the UUID's string form, which lets every encoder stay as it is. The stored key grows from 9 to 17 bytes.
 
+## The hash key needs a grant
+
+The price above was too high. Every role received the key, a read-only one too, and a test of 0.1.0 searched one card prefix in 30
+core-seconds. Only the grant `hash_key` now gives the key, so a client without it cannot compute a partition.
+
+| Option | Consequence |
+|---|---|
+| A request that returns the hashes of values; the client then routes | Little code, but a caller can build a dictionary of a card range at the speed of batches, and keep it after revocation. Not built. |
+| A new frame type that wraps a request and lists the offsets to hash | The node need not parse bodies, but the caller chooses what is hashed, and authorization has to look inside the wrapper. Not built. |
+| **The ordinary request with a reserved partition number** | Authorization is unchanged. `UnroutedRequest` copies the body and hashes what the schema calls sensitive, and a client inside the node sends it on. The answer is passed back undecoded. |
+
+A sensitive value of the UUID kind is a hash, and any other is clear, so a body describes itself. That avoids a race in which the key
+arrives between encoding and sending. A clear value that looks like a UUID is escaped. A client that has the keys reads one flag
+per request. The cost of an unrouted request to the node has not been measured.
+
+New streams use a standard MAC. Each figure is thread CPU time, as the range of five rounds of 2 million calls in each of three JVMs,
+with a load average of 15.
+
+| Variant | One 9-byte input | A 16-digit card, hashed and encoded |
+|---|---|---|
+| SipHash-2-4-128 | 24 to 33 ns | 74 to 123 ns, 128 bytes allocated |
+| HMAC-SHA-256 of the JDK | 233 to 326 ns | Not measured |
+| AES-CMAC, encrypting in place | 41 to 64 ns | 125 to 234 ns, 192 to 216 bytes |
+| **AES-CMAC with pooled, separate buffers** | 40 to 63 ns | 126 to 169 ns, 128 bytes |
+
+Pooling the buffers removed the extra allocation, but gained no time that could be measured. A card so costs a client about 40 ns more than
+with SipHash, and the nodes nothing.
+
+A client of 0.1.0 applies SipHash to every key in the first list of `WELCOME`, and ignores what follows. The keys of AES-CMAC are only
+in a second list, so that client refuses to hash for a new stream. Describing the field to it as not sensitive would have allowed a
+better message from the node, but it would then send clear values.
+
+A printed hash carries a tag, because all 128 bits of the hash are needed to tell keys apart. The streams of 0.1.0 get no tag:
+an application that compares the feed's hashes with stored ones would silently stop matching.
+
+## One process for each node id
+
+Each new connection from a peer used to replace the previous one, so two processes with one id displaced each other for ever. Keeping
+the first process is not enough, since the duplicate can connect first after a restart. A peer's `HELLO` therefore repeats the random
+process id of its receiver, which only the process at the node's address has been told. That process displaces any other.
+
 ## HTTP under a memory cap
 
 One node with a 512 MiB heap and 256 MiB of direct memory received bodies of 16 MiB.

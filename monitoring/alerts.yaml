@@ -104,3 +104,14 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No move has finished in 30 minutes."
+      - alert: VelocityCertificateExpiring
+        expr: velocity_certificate_remaining_seconds < 30 * 24 * 3600
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or that of its CA, expires within 30 days."
+      - alert: VelocityPeerRefused
+        expr: velocity_peer_refused > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a node's certificate, or a second process with a node's id."

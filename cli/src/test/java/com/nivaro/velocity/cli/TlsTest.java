@@ -107,7 +107,13 @@ final class TlsTest {
     @ParameterizedTest
     @EnumSource(names = {"PEER", "CHECKPOINT_TRANSFER"})
     void acceptsNodeOnlyWithCertificateOfItsHost(Hello.Role role) throws IOException {
-        sendNodeHello(connectTls(NODE_HOST), role);
+        if (role == Hello.Role.PEER) {
+            assertThatThrownBy(() -> sendNodeHello(connectTls(NODE_HOST), role))
+                    .as("the certificate is accepted, but the real node 2 is connected")
+                    .hasMessageContaining("another running process has node_id=2");
+        } else {
+            sendNodeHello(connectTls(NODE_HOST), role);
+        }
         assertThatThrownBy(() -> sendNodeHello(connectTls(OTHER_HOST_NAME), role))
                 .hasMessageContaining("claims to be node 2 on 127.0.0.1, but its certificate is for another host");
         assertThatThrownBy(() -> sendNodeHello(connectTls(null), role))
@@ -229,7 +235,11 @@ final class TlsTest {
         NodeHello hello = new NodeHello(config, NodeIdentity.fromConfig(config).computeClusterFingerprint());
         try (socket) {
             socket.getOutputStream()
-                    .write(hello.createFrame(new Hello(role, 1), 1).toByteArray());
+                    .write(hello.createFrame(
+                                    new Hello(role, 1),
+                                    1,
+                                    processIds -> processIds.reserveBytes(role == Hello.Role.PEER ? 2 * Long.BYTES : 0))
+                            .toByteArray());
             InputStream input = socket.getInputStream();
             int length = new ByteReader(input.readNBytes(Integer.BYTES)).readInt();
             NodeHello.requireAcceptance(new ByteReader(input.readNBytes(length)));

@@ -2,9 +2,11 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.HashKey;
+import com.nivaro.velocity.protocol.LittleEndian;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
+import java.util.Arrays;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import javax.crypto.Cipher;
@@ -24,7 +26,7 @@ final class AesCmac {
     private final byte[] paddedBlockSubkey;
 
     /** A {@code ThreadLocal} would create a cipher for every virtual thread. */
-    private final AtomicReferenceArray<Cipher> idleCiphers = new AtomicReferenceArray<>(SLOT_COUNT * SLOT_STRIDE);
+    private final AtomicReferenceArray<BlockCipher> idleCiphers = new AtomicReferenceArray<>(SLOT_COUNT * SLOT_STRIDE);
 
     AesCmac(HashKey hashKey) {
         key = new SecretKeySpec(
@@ -33,57 +35,45 @@ final class AesCmac {
                         .writeLong(hashKey.high())
                         .toByteArray(),
                 "AES");
-        byte[] block = new byte[BLOCK_BYTES];
-        encryptBlock(createCipher(), block);
-        fullBlockSubkey = doubleBlock(block);
+        BlockCipher cipher = new BlockCipher(key);
+        cipher.encryptBlock();
+        fullBlockSubkey = doubleBlock(cipher.output);
         paddedBlockSubkey = doubleBlock(fullBlockSubkey);
     }
 
     /** Hashes the first {@code length} bytes of {@code input}. */
     UUID computeHash(byte[] input, int length) {
         int slot = (int) (Thread.currentThread().getId() % SLOT_COUNT) * SLOT_STRIDE;
-        Cipher idleCipher = idleCiphers.getAndSet(slot, null);
-        Cipher cipher = idleCipher == null ? createCipher() : idleCipher;
-        byte[] block = new byte[BLOCK_BYTES];
+        BlockCipher idleCipher = idleCiphers.getAndSet(slot, null);
+        BlockCipher cipher = idleCipher == null ? new BlockCipher(key) : idleCipher;
+        Arrays.fill(cipher.output, (byte) 0);
         int offset = 0;
         for (; length - offset > BLOCK_BYTES; offset += BLOCK_BYTES) {
-            xorBytes(block, input, offset, BLOCK_BYTES);
-            encryptBlock(cipher, block);
+            xorBlocks(cipher.output, input, offset, cipher.input);
+            cipher.encryptBlock();
         }
         int lastLength = length - offset;
-        xorBytes(block, input, offset, lastLength);
+        xorBlocks(cipher.output, lastLength < BLOCK_BYTES ? paddedBlockSubkey : fullBlockSubkey, 0, cipher.input);
+        for (int index = 0; index < lastLength; index++) {
+            cipher.input[index] ^= input[offset + index];
+        }
         if (lastLength < BLOCK_BYTES) {
-            block[lastLength] ^= (byte) 0x80;
+            cipher.input[lastLength] ^= (byte) 0x80;
         }
-        xorBytes(block, lastLength < BLOCK_BYTES ? paddedBlockSubkey : fullBlockSubkey, 0, BLOCK_BYTES);
-        encryptBlock(cipher, block);
+        cipher.encryptBlock();
+        UUID hash = new UUID(
+                Long.reverseBytes(LittleEndian.getLong(cipher.output, 0)),
+                Long.reverseBytes(LittleEndian.getLong(cipher.output, Long.BYTES)));
         idleCiphers.setRelease(slot, cipher);
-        ByteBuffer result = ByteBuffer.wrap(block);
-        return new UUID(result.getLong(), result.getLong());
+        return hash;
     }
 
-    @SuppressWarnings("InsecureCryptoUsage") // CMAC chains single blocks itself.
-    private Cipher createCipher() {
-        try {
-            Cipher cipher = Cipher.getInstance("AES/ECB/NoPadding");
-            cipher.init(Cipher.ENCRYPT_MODE, key);
-            return cipher;
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException("every JDK provides AES", exception);
-        }
-    }
-
-    private static void encryptBlock(Cipher cipher, byte[] block) {
-        try {
-            cipher.update(block, 0, BLOCK_BYTES, block, 0);
-        } catch (GeneralSecurityException exception) {
-            throw new IllegalStateException("AES refused a whole block", exception);
-        }
-    }
-
-    private static void xorBytes(byte[] block, byte[] source, int sourceOffset, int length) {
-        for (int index = 0; index < length; index++) {
-            block[index] ^= source[sourceOffset + index];
+    private static void xorBlocks(byte[] left, byte[] right, int rightOffset, byte[] result) {
+        for (int offset = 0; offset < BLOCK_BYTES; offset += Long.BYTES) {
+            LittleEndian.putLong(
+                    result,
+                    offset,
+                    LittleEndian.getLong(left, offset) ^ LittleEndian.getLong(right, rightOffset + offset));
         }
     }
 
@@ -95,5 +85,30 @@ final class AesCmac {
                 .putLong(product.shiftRight(Long.SIZE).longValue())
                 .putLong(product.longValue())
                 .array();
+    }
+
+    /** AES with its buffers. They are separate, because the JDK copies an input that is also the output. */
+    private static final class BlockCipher {
+        final byte[] input = new byte[BLOCK_BYTES];
+        final byte[] output = new byte[BLOCK_BYTES];
+        private final Cipher cipher;
+
+        @SuppressWarnings("InsecureCryptoUsage") // CMAC chains single blocks itself.
+        BlockCipher(SecretKeySpec key) {
+            try {
+                cipher = Cipher.getInstance("AES/ECB/NoPadding");
+                cipher.init(Cipher.ENCRYPT_MODE, key);
+            } catch (GeneralSecurityException exception) {
+                throw new IllegalStateException("every JDK provides AES", exception);
+            }
+        }
+
+        void encryptBlock() {
+            try {
+                cipher.update(input, 0, BLOCK_BYTES, output, 0);
+            } catch (GeneralSecurityException exception) {
+                throw new IllegalStateException("AES refused a whole block", exception);
+            }
+        }
     }
 }

@@ -97,9 +97,9 @@ final class BackupCalls {
                     new ByteWriter(0),
                     (answer, answerPartition, nodeId) -> answer.readVarLong()));
         }
-        return Futures.whenAllDone(
-                answers,
-                () -> findLostSince(answers.stream().map(Futures::getResult).toList()));
+        return OperatorCalls.requireAllParts(answers)
+                .thenApply(ignored ->
+                        findLostSince(answers.stream().map(Futures::getResult).toList()));
     }
 
     /** A partition reports 0 unless it was restored. */

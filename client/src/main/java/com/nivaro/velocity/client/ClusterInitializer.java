@@ -110,6 +110,10 @@ record ClusterInitializer(ClientOptions options) {
                 context.pipeline()
                         .addFirst(TlsHandlers.createClientHandler(
                                 options.tls(), server.getHostString(), server.getPort()));
+            } else if (options.credential() != null) {
+                options.credential()
+                        .requirePlaintextAllowed(
+                                ((InetSocketAddress) context.channel().remoteAddress()).getAddress());
             }
             ByteWriter hello = new ByteWriter();
             int prefixOffset = FrameType.HELLO.beginFrame(hello);

@@ -142,7 +142,7 @@ final class Connection {
                 replaceSocket(newChannel, describeFailure(result.cause()));
             } else if (newChannel.equals(channel)) {
                 ClientTls tls = pool.getTls();
-                if (tls != null && !startTls(newChannel, tls)) {
+                if (tls == null ? !permitsPlaintext(newChannel) : !startTls(newChannel, tls)) {
                     return;
                 }
                 int prefixOffset = FrameType.HELLO.beginFrame(output);
@@ -205,6 +205,21 @@ final class Connection {
     void close() {
         closed = true;
         replaceSocket(channel, "closed by the client");
+    }
+
+    /** Returns false, and replaces the socket, if the credential must not cross it unencrypted. */
+    private boolean permitsPlaintext(Channel newChannel) {
+        Credential credential = pool.getCredential();
+        try {
+            if (credential != null) {
+                credential.requirePlaintextAllowed(((InetSocketAddress) newChannel.remoteAddress()).getAddress());
+            }
+            return true;
+        } catch (VelocityException refusal) {
+            replaceSocket(newChannel, describeFailure(refusal));
+            pool.onCredentialRefused(refusal);
+            return false;
+        }
     }
 
     /** Returns false, and replaces the socket, if the application's {@code tls} gives no usable engine. */

@@ -58,11 +58,20 @@ public final class RequestRouter {
         Call call = new Call(submitter, cluster, deadlineNanos);
         int partition = request.findPartition(cluster.getLayout().getPartitionCount());
         if (type.isForwardable()) {
-            return call.submitWrite(type, partition, request.getBody(), decoder);
+            Request<RoutedAnswer> write = call.submitWrite(type, partition, request.getBody(), decoder);
+            return type == FrameType.BIND ? write.thenApply(answer -> markPossiblyNew(answer, write)) : write;
         }
         int readClass = PartitionRoute.getReadClass(
                 bounds.readVarLong() > 0, bounds.readCount() > 0, request.readsSecondaryKey());
         return call.submitEncodedRead(type, partition, request.getBody(), readClass, pinnedNodeId, decoder);
+    }
+
+    /** The last byte of the answer says whether the binding is new, as it also is if a lost attempt has created it. */
+    private static RoutedAnswer markPossiblyNew(RoutedAnswer answer, Request<?> binding) {
+        if (binding.hasUnansweredAttempt()) {
+            answer.body().getArray()[answer.body().getSize() - 1] = 1;
+        }
+        return answer;
     }
 
     private static boolean holdsEvent(ByteReader answer, int partition) {

@@ -44,7 +44,7 @@ class OperatorOutcomeTest extends FakeClusterFixture {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"accept-data-loss"})
+    @ValueSource(strings = {"accept-restore", "accept-data-loss"})
     void reportsEffectOnSomePartitions(String command) {
         CompletableFuture<?> result = startCommand(command, request -> {
             if (request.partition() == 2) {

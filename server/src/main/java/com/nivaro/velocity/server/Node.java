@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server;
 
+import com.nivaro.velocity.client.RequestRouter;
+import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -194,12 +196,28 @@ public final class Node implements AutoCloseable {
         repeatTask(scheduler, replicas::requestUpdate, SLOW_TASK_INTERVAL);
         register(new Acceptor(
                         context,
-                        new ShardRouter(view, shards, metadata, transfers::serveTransfer, backups::acceptDownload)))
+                        new ShardRouter(
+                                view,
+                                context.peerMonitor(),
+                                shards,
+                                metadata,
+                                transfers::serveTransfer,
+                                backups::acceptDownload)))
                 .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
         monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions()))::addCounters);
         monitor.addCounterSource(transfers::addCounters);
+        if (security.getNodeCredential() != null) {
+            // Without credentials, every client has the hash keys.
+            VelocityClient client = VelocityClient.builder()
+                    .servers(localServer)
+                    .zone(self.zone())
+                    .tls(tls)
+                    .credential(security.getNodeCredential())
+                    .build();
+            context.router().complete(new RequestRouter(register(client)));
+        }
         NodeMetrics metrics = new NodeMetrics(context, monitor, shards, shardMetrics);
         metrics.registerCollectors(registry);
         monitor.addCounterSource(metrics::addCounters);

@@ -29,6 +29,9 @@ public final class ClusterOptions {
             description = "Default: $" + Credential.ENVIRONMENT_VARIABLE + ", or a local cluster's admin credential.")
     private @Nullable Path credentialFile;
 
+    @Option(names = "--allow-plaintext", description = "Send the credential to other hosts without TLS.")
+    private boolean allowsPlaintext;
+
     @Option(names = "--json", description = "Print the result as JSON.")
     private boolean json;
 
@@ -54,6 +57,9 @@ public final class ClusterOptions {
     public @Nullable Credential createCredential() {
         Credential credential =
                 credentialFile == null ? Credential.fromEnvironment() : Credential.fromFile(credentialFile);
+        if (credential != null && allowsPlaintext) {
+            return credential.allowPlaintext();
+        }
         return credential != null || directory == null ? credential : new LocalCluster(directory).createCredential();
     }
 

@@ -63,6 +63,7 @@ public record NodeConfig(
             "allow_plaintext",
             "credentials_file",
             "allow_unauthenticated",
+            "http_hosts",
             "secret_file",
             "audit_log",
             "shard_count",

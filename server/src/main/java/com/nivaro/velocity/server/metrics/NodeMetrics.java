@@ -74,6 +74,7 @@ public final class NodeMetrics {
     }
 
     public void addCounters(Map<String, Long> counters) {
+        new SecurityMetrics(context).addCounters(counters);
         recentTraffic.forEach(traffic -> counters.putAll(traffic.getCounters()));
     }
 
@@ -82,6 +83,7 @@ public final class NodeMetrics {
         addWaitingGauge(builder, false);
         addClusterMetrics(builder);
         addResourceMetrics(builder);
+        new SecurityMetrics(context).addMetrics(builder);
         List<CompletableFuture<Optional<ShardGauges>>> answers = shards.stream()
                 .map(shard -> shard.getGaugesAsync()
                         .thenApply(Optional::of)

@@ -88,6 +88,10 @@ public final class IncomingConnection {
         handler.accept(streams);
     }
 
+    Channel getChannel() {
+        return channel;
+    }
+
     /** Takes the channel off the acceptor's loop, and passes it to {@code adoption} with its buffered input. */
     void releaseChannel(int readsPerIteration, BiConsumer<Channel, FrameBuffer> adoption) {
         channel.config()

@@ -189,7 +189,13 @@ final class PeerLink {
     private void sendHello(Channel connected) {
         connected.pipeline().addLast(new AnswerHandler(connected));
         deadlineNanos = System.nanoTime() + HANDSHAKE_TIMEOUT_NANOS;
-        Sockets.sendBuffer(connected, context.hello().createFrame(new Hello(Hello.Role.PEER, shardIndex), nodeId));
+        Sockets.sendBuffer(
+                connected,
+                context.hello()
+                        .createFrame(
+                                new Hello(Hello.Role.PEER, shardIndex),
+                                nodeId,
+                                hello -> context.peerMonitor().getProcesses().writeProcessIds(hello, nodeId)));
     }
 
     /** Reads the answer to HELLO, the only frame that flows in this direction. */

@@ -1,5 +1,9 @@
 package com.nivaro.velocity.server.network;
 
+import com.nivaro.velocity.client.SecurityProblems;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.VelocityException;
+import io.netty.channel.Channel;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,6 +48,16 @@ public final class PeerMonitor {
     /** Adds the counters of {@code SecurityProblems} about refused peers. Thread-safe. */
     public void addCounters(Map<String, Long> counters) {
         refusals.addCounters(counters);
+    }
+
+    /** Reads the end of a peer's HELLO, and throws if another process is connected as {@code nodeId}. Thread-safe. */
+    void admitConnection(int nodeId, ByteReader hello, Channel channel) {
+        try {
+            processes.admitConnection(nodeId, hello, channel);
+        } catch (VelocityException refusal) {
+            refusals.recordRefusal(SecurityProblems.DUPLICATE_NODE_ID, nodeId);
+            throw refusal;
+        }
     }
 
     PeerProcesses getProcesses() {

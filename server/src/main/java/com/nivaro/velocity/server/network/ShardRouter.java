@@ -15,6 +15,7 @@ import java.util.function.Function;
  */
 public record ShardRouter(
         ClusterView view,
+        PeerMonitor peerMonitor,
         List<ShardThread> shards,
         MetadataThread metadata,
         Consumer<ChannelStreams> transferHandler,
@@ -36,6 +37,7 @@ public record ShardRouter(
             }
             case PEER -> {
                 int nodeId = connection.authenticateNode(hello, rest);
+                peerMonitor.admitConnection(nodeId, rest, connection.getChannel());
                 connection.releaseChannel(
                         PEER_READS_PER_ITERATION,
                         hello.shardIndex() == MetadataThread.SHARD_INDEX

@@ -101,10 +101,9 @@ final class UnroutedRequests {
 
     private void sendRefusal(PendingRequest request, VelocityException refusal) {
         pendingBytes -= request.byteCount;
+        // The router's client is closed when this node stops, and the caller can then use another node.
+        ErrorCode code = refusal.getCode() == ErrorCode.CLIENT_CLOSED ? ErrorCode.NO_QUORUM : refusal.getCode();
         Responses.writeError(
-                request.connection.getResponseBuffer(),
-                request.id,
-                refusal.getCode(),
-                String.valueOf(refusal.getMessage()));
+                request.connection.getResponseBuffer(), request.id, code, String.valueOf(refusal.getMessage()));
     }
 }

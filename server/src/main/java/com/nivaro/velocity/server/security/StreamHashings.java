@@ -15,12 +15,12 @@ final class StreamHashings {
     private StreamHashings() {}
 
     static StreamHashing describeHashing(StreamDefinition stream, ClusterSecret secret, Principal principal) {
-        HashAlgorithm algorithm = HashAlgorithm.SIPHASH;
+        HashAlgorithm algorithm = stream.hashAlgorithm();
         return new StreamHashing(
                 stream.name(),
                 algorithm,
                 secret.deriveHashTag(stream.name()),
-                principal.getRoleMask(stream.name()) != 0 ? secret.deriveHashKey(stream.name(), algorithm) : null,
+                principal.mayHoldHashKey(stream.name()) ? secret.deriveHashKey(stream.name(), algorithm) : null,
                 stream.keys().stream().map(StreamHashings::listHashAggregateIds).toList());
     }
 

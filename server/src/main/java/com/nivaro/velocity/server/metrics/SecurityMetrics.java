@@ -1,0 +1,35 @@
+package com.nivaro.velocity.server.metrics;
+
+import com.nivaro.velocity.client.SecurityProblems;
+import com.nivaro.velocity.server.network.NetworkContext;
+import java.util.HashMap;
+import java.util.Map;
+
+/** The expiry of a node's certificate and the peers that it refuses, for its status and for Prometheus. */
+record SecurityMetrics(NetworkContext context) {
+    void addCounters(Map<String, Long> counters) {
+        context.peerMonitor().addCounters(counters);
+        if (context.tls() != null) {
+            counters.put(
+                    SecurityProblems.CERTIFICATE_REMAINING_SECONDS,
+                    context.tls().getRemainingValidity().toSeconds());
+        }
+    }
+
+    void addMetrics(SnapshotBuilder builder) {
+        Map<String, Long> counters = new HashMap<>();
+        addCounters(counters);
+        Long remainingSeconds = counters.get(SecurityProblems.CERTIFICATE_REMAINING_SECONDS);
+        builder.addGauge(
+                "velocity_certificate_remaining_seconds",
+                "Time until the node's certificate, or one that it depends on, expires.",
+                remainingSeconds == null ? Double.POSITIVE_INFINITY : remainingSeconds.doubleValue());
+        builder.addGauge(
+                "velocity_peer_refused",
+                "1 while TLS with another node fails, or a second process claims its id.",
+                counters.containsKey(SecurityProblems.DUPLICATE_NODE_ID)
+                                || counters.containsKey(SecurityProblems.UNTRUSTED_NODE_ID)
+                        ? 1
+                        : 0);
+    }
+}

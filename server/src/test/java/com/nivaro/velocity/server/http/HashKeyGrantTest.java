@@ -1,0 +1,236 @@
+package com.nivaro.velocity.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.AppendOptions;
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.ReadResult;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.StreamHashing;
+import com.nivaro.velocity.protocol.Welcome;
+import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.RawConnection;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A client that lacks the grant {@code hash_key} gets the same answers as one that has it, and never the key. */
+class HashKeyGrantTest {
+    private static final String STREAM = "orders";
+    private static final String HOLDER = "Augusta Ada King";
+    private static final String SCHEMA = """
+            streams:
+              orders:
+                fields:
+                  card: {type: string, sensitive: true}
+                  holder: {type: string, sensitive: true}
+                  merchant: string
+                primary_key: card
+                composite_keys:
+                  merchant_card: [merchant, card]
+                state: {blocked: {type: bool, default: false}}
+                aggregates:
+                  card: {count_5m: {function: count, window: 5m}}
+                  merchant: {last_card: {function: last, field: card, window: 5m}}
+                  merchant_card: {count_5m: {function: count, window: 5m}}
+                decisions:
+                  verify:
+                    target: event
+                    parameters: {holder: {type: string, sensitive: true}}
+                    require: [{condition: "params.holder == event.holder", reason: other_holder}]
+                  authorize:
+                    target: append
+                    parameters: {holder: {type: string, sensitive: true}}
+                    require: [{condition: "params.holder == event.holder", reason: other_holder}]
+              logins:
+                fields: {card: {type: string, sensitive: true}}
+                primary_key: card
+                aggregates: {card: {count_5m: {function: count, window: 5m}}}
+            """;
+    private static final Map<String, String> GRANTS_BY_NAME = Map.of(
+            "admin", "*=admin,append,read,decide",
+            "scorer", "*=append,read,decide orders=hash_key",
+            "monitoring", "monitoring=read");
+    private static final Map<String, Credential> CREDENTIALS_BY_NAME =
+            GRANTS_BY_NAME.keySet().stream().collect(Collectors.toMap(name -> name, _ -> Credential.generate()));
+
+    @TempDir
+    static Path directory;
+
+    private static InProcessCluster cluster;
+    private static VelocityClient keyless;
+    private static VelocityClient scorer;
+
+    @BeforeAll
+    static void startCluster() throws IOException {
+        cluster = new InProcessCluster(directory, "credentials_file: credentials\nallow_plaintext: true\n");
+        Files.writeString(directory.resolve("schema.yaml"), SCHEMA);
+        Files.write(
+                directory.resolve("credentials"),
+                GRANTS_BY_NAME.entrySet().stream()
+                        .map(entry -> String.join(
+                                " ",
+                                entry.getKey(),
+                                Credential.computeHash(getSecret(entry.getKey())),
+                                entry.getValue()))
+                        .toList());
+        cluster.startAllNodes();
+        keyless = connectClient("admin");
+        scorer = connectClient("scorer");
+    }
+
+    @AfterAll
+    static void stopCluster() throws IOException {
+        keyless.close();
+        scorer.close();
+        cluster.close();
+    }
+
+    @Test
+    void sendsKeyOnlyForTheGrantedStream() throws IOException {
+        assertThat(listStreamsWithKey("admin")).isEmpty();
+        assertThat(listStreamsWithKey("monitoring")).isEmpty();
+        assertThat(listStreamsWithKey("scorer")).containsExactly(STREAM);
+    }
+
+    /** The second value has the form of a hash on the wire. */
+    @ParameterizedTest
+    @ValueSource(strings = {"4929173650817264", "5f0c1d7e-83a2-4c19-b6d0-72e94a1f3b58", "a card with text"})
+    void nodeHashesAndRoutesEveryKindOfRequest(String card) throws IOException {
+        String merchant = "m" + card.length();
+        AppendResult first = keyless.append(
+                STREAM,
+                createEvent("e1", card, merchant).withDecision("authorize").withParameter("holder", HOLDER),
+                AppendOptions.DEFAULTS.withInclude(List.of("merchant_card")));
+        assertThat(first.decision().approved()).isTrue();
+        assertThat(first.included().get("merchant_card").aggregates().getLong("count_5m"))
+                .isOne();
+        AppendResult second = scorer.append(STREAM, createEvent("e2", card, merchant));
+        assertThat(second.aggregates().getLong("count_5m")).isEqualTo(2);
+        assertThat(second.position().partition()).isEqualTo(first.position().partition());
+
+        ReadResult pinnedRead = keyless.read(
+                STREAM,
+                "card",
+                card,
+                ReadOptions.DEFAULTS
+                        .withMaxStalenessMillis(60_000)
+                        .withMinPosition(second.getToken())
+                        .withPinnedNode(3));
+        assertThat(pinnedRead.position().partition())
+                .isEqualTo(second.position().partition());
+        assertThat(pinnedRead.aggregates().getLong("count_5m")).isEqualTo(2);
+        assertThat(pinnedRead.nodeId()).isEqualTo(3);
+        assertThat(keyless.readState(STREAM, "card", card, ReadOptions.DEFAULTS).state())
+                .containsEntry("blocked", false);
+        assertThat(keyless.readEvent(STREAM, card, "none", ReadOptions.DEFAULTS).event())
+                .isNull();
+        assertThat(keyless.readEvent(STREAM, card, "e2", ReadOptions.DEFAULTS).event())
+                .isEqualTo(scorer.readEvent(STREAM, card, "e2", ReadOptions.DEFAULTS)
+                        .event());
+
+        DecisionRequest request = DecisionRequest.of("verify", "k" + merchant, card)
+                .withEventId("e2")
+                .with("holder", HOLDER);
+        DecisionResult outcome = keyless.decide(STREAM, request);
+        assertThat(outcome.approved()).isTrue();
+        assertThat(scorer.decide(STREAM, request).decisionId()).isEqualTo(outcome.decisionId());
+
+        String hash = keyless.read(STREAM, "merchant", merchant).aggregates().getString("last_card");
+        assertThat(hash).isEqualTo(outcome.key());
+        assertThat(keyless.read(STREAM, "card", hash).aggregates().getLong("count_5m"))
+                .isEqualTo(2);
+        assertNotStored(card, HOLDER);
+    }
+
+    @Test
+    void checksRolesOfUnroutedRequests() {
+        try (VelocityClient monitoring = connectClient("monitoring")) {
+            assertThatThrownBy(() -> monitoring.read(STREAM, "card", "4000")).hasMessageContaining("lacks role read");
+        }
+    }
+
+    @Test
+    void routesThroughAnotherZoneWhileItsOwnIsDown() throws IOException {
+        cluster.stopNode(1);
+        try {
+            assertThat(keyless.append(STREAM, createEvent("e1", "4000", "other"))
+                            .aggregates()
+                            .getLong("count_5m"))
+                    .isOne();
+        } finally {
+            cluster.startAllNodes();
+        }
+    }
+
+    private static Event createEvent(String id, String card, String merchant) {
+        return Event.withId(id).with("card", card).with("holder", HOLDER).with("merchant", merchant);
+    }
+
+    private static void assertNotStored(String... values) throws IOException {
+        try (Stream<Path> paths = Files.walk(directory.resolve("data-2"))) {
+            for (Path file : paths.filter(Files::isRegularFile).toList()) {
+                String content = Files.readString(file, StandardCharsets.ISO_8859_1);
+                for (String value : values) {
+                    ByteWriter packed = new ByteWriter();
+                    PackedText.write(packed, value);
+                    String packedText = new String(packed.toByteArray(), StandardCharsets.ISO_8859_1);
+                    assertThat(content.contains(value) || content.contains(packedText))
+                            .as("%s has a clear value", file)
+                            .isFalse();
+                }
+            }
+        }
+    }
+
+    private static List<String> listStreamsWithKey(String name) throws IOException {
+        ByteWriter hello = new ByteWriter();
+        int prefixOffset = FrameType.HELLO.beginFrame(hello);
+        new Hello(Hello.Role.CLIENT, 0).write(hello);
+        hello.writeString(getSecret(name)).endLengthPrefix(prefixOffset);
+        try (Socket socket = RawConnection.openSocket(cluster.getPort(2), hello)) {
+            ByteReader frame = RawConnection.readFrame(socket);
+            assertThat(FrameType.read(frame)).isEqualTo(FrameType.WELCOME);
+            return Welcome.read(frame).hashings().stream()
+                    .filter(hashing -> hashing.key() != null)
+                    .map(StreamHashing::stream)
+                    .toList();
+        }
+    }
+
+    private static String getSecret(String name) {
+        return CREDENTIALS_BY_NAME.get(name).getSecret();
+    }
+
+    private static VelocityClient connectClient(String name) {
+        return VelocityClient.builder()
+                .servers("127.0.0.1:" + cluster.getPort(1))
+                .credential(CREDENTIALS_BY_NAME.get(name))
+                .timeout(Duration.ofSeconds(60))
+                .connect();
+    }
+}
