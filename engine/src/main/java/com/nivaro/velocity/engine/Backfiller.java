@@ -21,7 +21,7 @@ final class Backfiller implements ClientSession {
     private final PartitionStorage storage;
     private final Checkpointer checkpointer;
     private final ByteWriter answer = new ByteWriter();
-    private long schemaVersion;
+    private long schemaRevision;
     private long requiredCheckpointIndex;
     private long batchStartNanos;
     private boolean hasWork;
@@ -45,14 +45,14 @@ final class Backfiller implements ClientSession {
     long poll(Consumer<PendingWrite> writeQueue, long nowNanos) {
         if (scannedBatch != null) {
             // A batch selects its events for the columns of the version at which it was created.
-            isBatchRunning = schemaVersion == state.getSchema().getVersion();
+            isBatchRunning = schemaRevision == state.getSchema().getRevision();
             if (isBatchRunning) {
                 writeQueue.accept(new PendingWrite(new Request(this, 0, Long.MAX_VALUE), scannedBatch, 0, true));
             }
             scannedBatch = null;
         }
-        if (!isBatchRunning && schemaVersion != state.getSchema().getVersion()) {
-            adoptSchemaVersion();
+        if (!isBatchRunning && schemaRevision != state.getSchema().getRevision()) {
+            adoptSchemaRevision();
             return nowNanos;
         }
         if (!hasWork || isBatchRunning || checkpointer.getCheckpointIndex() < requiredCheckpointIndex) {
@@ -77,8 +77,8 @@ final class Backfiller implements ClientSession {
     }
 
     /** The scan reads only the checkpoint, which must therefore have every event from before the change. */
-    private void adoptSchemaVersion() {
-        schemaVersion = state.getSchema().getVersion();
+    private void adoptSchemaRevision() {
+        schemaRevision = state.getSchema().getRevision();
         hasWork = state.findBackfillBatch() != null;
         if (hasWork) {
             requiredCheckpointIndex = raft.getAppliedIndex();

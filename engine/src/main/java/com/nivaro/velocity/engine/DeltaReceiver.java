@@ -43,7 +43,7 @@ final class DeltaReceiver {
             throw new MalformedDataException("source partition=%d does not exist".formatted(source));
         }
         if (header.previousSequence() > loggedSequences[source]
-                || header.schemaVersion() > state.getSchema().getVersion()) {
+                || header.schemaVersion() > state.getSchema().getRevision()) {
             rounds.requestRound();
         } else if (header.lastSequence() > loggedSequences[source]) {
             proposer.addInternalCommand(entry -> state.writeDeliverCommand(batch, entry), nowNanos);

@@ -89,9 +89,12 @@ final class Owner {
             addCompletedWrites(nowNanos);
         }
         // During a shortage writes are refused, so only this command advances log time, which frees window memory.
-        // On an idle partition it lets expired events leave the disk.
+        // On an idle partition it lets expired events leave the disk, and time complete a pending version.
         if (nowNanos >= nextDigestNanos
-                && (state.getOffset() > digestOffset || host.getResourceShortage() != null || state.hasRetention())) {
+                && (state.getOffset() > digestOffset
+                        || host.getResourceShortage() != null
+                        || state.hasRetention()
+                        || state.getSchema().isPending())) {
             proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
             nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
             digestOffset = state.getOffset() + 1;

@@ -205,7 +205,7 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     ReplicaReport getReport() {
-        return new ReplicaReport(partition, raft.getCompletedTargetVersion(), appliedBytes);
+        return new ReplicaReport(partition, raft.getCompletedTargetVersion(), appliedBytes, state.getSchemaReadiness());
     }
 
     boolean isServing(long nowNanos) {

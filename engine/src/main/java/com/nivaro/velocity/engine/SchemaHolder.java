@@ -14,8 +14,8 @@ final class SchemaHolder {
 
     private final ShardHost host;
     private @Nullable Schema schema;
-    private long version;
-    private long appliedVersion;
+    private long revision;
+    private long appliedRevision;
     private long loggingNanos;
 
     SchemaHolder(ShardHost host) {
@@ -24,9 +24,9 @@ final class SchemaHolder {
 
     /** Adopts a version that the metadata group has committed, if it is newer. */
     void adoptCommitted(Schema committed) {
-        if (committed.getVersion() > version) {
+        if (committed.getRevision() > revision) {
             schema = committed;
-            version = committed.getVersion();
+            revision = committed.getRevision();
             loggingNanos = host.getMonotonicNanos() + LOGGING_DELAY_NANOS;
             host.onSchemaChanged(committed);
         }
@@ -34,8 +34,8 @@ final class SchemaHolder {
 
     /** Adopts a replica's version before the replica answers with it, so that clients can decode those answers. */
     void adoptApplied(Schema applied) {
-        if (applied.getVersion() > appliedVersion) {
-            appliedVersion = applied.getVersion();
+        if (applied.getRevision() > appliedRevision) {
+            appliedRevision = applied.getRevision();
             adoptCommitted(applied);
         }
     }
@@ -43,7 +43,7 @@ final class SchemaHolder {
     /** Returns the version that the owner of {@code state} should log now, or null. */
     @Nullable
     Schema findDueSchema(PartitionState state, long nowNanos) {
-        return isAheadOf(state) && (appliedVersion == version || nowNanos >= loggingNanos) ? schema : null;
+        return isAheadOf(state) && (appliedRevision == revision || nowNanos >= loggingNanos) ? schema : null;
     }
 
     /** Makes a refusal retryable if the client may be using a version that {@code state} has not applied yet. */
@@ -51,12 +51,12 @@ final class SchemaHolder {
         return isAheadOf(state) && refusal.getCode().dependsOnSchema()
                 ? new VelocityException(
                         ErrorCode.POSITION_NOT_REACHED,
-                        "the partition has not applied schema version=%d yet: %s"
-                                .formatted(version, refusal.getMessage()))
+                        "the partition has not applied schema revision=%d yet: %s"
+                                .formatted(revision, refusal.getMessage()))
                 : refusal;
     }
 
     private boolean isAheadOf(PartitionState state) {
-        return version > state.getSchema().getVersion();
+        return revision > state.getSchema().getRevision();
     }
 }

@@ -22,7 +22,7 @@ final class SchemaUpdater {
     }
 
     boolean isChangingSchema() {
-        return target != null && target.getVersion() > state.getSchema().getVersion();
+        return target != null && target.getRevision() > state.getSchema().getRevision();
     }
 
     boolean canPropose(boolean hasPendingWrites) {
@@ -36,11 +36,8 @@ final class SchemaUpdater {
         }
         if (target != null && canPropose(hasPendingWrites)) {
             isLogged = true;
-            for (Schema version : target.listVersions()) {
-                if (version.getVersion() > state.getSchema().getVersion()) {
-                    proposer.addInternalCommand(entry -> state.writeSchemaCommand(version, entry), nowNanos);
-                }
-            }
+            Schema schema = target;
+            proposer.addInternalCommand(entry -> state.writeSchemaCommand(schema, entry), nowNanos);
         }
     }
 }

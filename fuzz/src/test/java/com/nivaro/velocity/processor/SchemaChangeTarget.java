@@ -20,7 +20,7 @@ import java.util.List;
 
 /**
  * Parses the input as the next version of the schema. One that is accepted must be applicable to a partition with events,
- * and restorable from its checkpoint. The input is also decoded as a partition's progress report.
+ * and restorable from its checkpoint. The input is also decoded as a partition's progress report, and as a compiled revision.
  */
 public final class SchemaChangeTarget implements FuzzTarget {
     @Override
@@ -31,7 +31,14 @@ public final class SchemaChangeTarget implements FuzzTarget {
                         "      pair:\n",
                         "      shop: {least: {function: min, field: amount, window: 2h, resolution: 1m}}\n      pair:\n");
         try (PartitionState state = createState(null)) {
-            return List.of(Inputs.SCHEMA_TEXT.getBytes(UTF_8), extendedText.getBytes(UTF_8), readProgress(state));
+            return List.of(
+                    Inputs.SCHEMA_TEXT.getBytes(UTF_8),
+                    extendedText.getBytes(UTF_8),
+                    Inputs.SCHEMA
+                            .parseSuccessor(new SchemaSource(extendedText, true), "seed")
+                            .getSource()
+                            .compiled(),
+                    readProgress(state));
         }
     }
 
@@ -39,6 +46,11 @@ public final class SchemaChangeTarget implements FuzzTarget {
     public void runInput(byte[] input) {
         try {
             SchemaProgress.read(new ByteReader(input));
+        } catch (MalformedDataException refusal) {
+            assertThat(refusal.getMessage()).isNotBlank();
+        }
+        try {
+            Inputs.SCHEMA.resolveSuccessor(new SchemaSource("", false, input.length == 0 ? new byte[1] : input));
         } catch (MalformedDataException refusal) {
             assertThat(refusal.getMessage()).isNotBlank();
         }

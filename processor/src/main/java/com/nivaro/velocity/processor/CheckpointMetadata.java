@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * The format of the state that is neither a record nor a window input: a {@code u8} format version, the identity of the
- * partition and of its first schema, the later versions, and then each component's own section.
+ * partition and of its first schema, the revisions that lead to the current one, and then each component's own section.
  */
 record CheckpointMetadata(int partition, int partitionCount) {
     private static final int VERSION = 5;
@@ -23,11 +23,13 @@ record CheckpointMetadata(int partition, int partitionCount) {
     Supplier<byte[]> captureState(PartitionComponents components) {
         ByteWriter metadata = new ByteWriter(1024).writeByte(VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
-        List<Schema> versions = components.getSchema().listVersions();
-        metadata.writeLong(versions.getFirst().getFingerprint());
+        Schema schema = components.getSchema();
+        metadata.writeLong(schema.getFirstVersion().getFingerprint());
         metadata.writeList(
-                versions.subList(1, versions.size()),
-                (schema, out) -> schema.getSource().write(out));
+                schema.getRevision() == 1
+                        ? List.of()
+                        : List.of(schema.getSource().withoutText()),
+                SchemaSource::write);
         components.windows().writeCheckpoint(metadata);
         components.progress().writeCheckpoint(metadata);
         components.digest().writeCheckpoint(metadata);

@@ -84,13 +84,16 @@ final class ColumnStore implements AutoCloseable {
                         .toList());
     }
 
-    /** Keeps the state of those of {@code requiredColumns} that exist, frees the rest, and adds a table for each new one. */
-    ColumnStore createSuccessor(Collection<Column> requiredColumns, int sourceCount) {
+    /**
+     * Keeps the state of those of {@code requiredColumns} that exist, unless their index is among {@code rebuiltColumns}.
+     * Frees the rest, and adds a table for each column that then has none.
+     */
+    ColumnStore createSuccessor(Collection<Column> requiredColumns, List<Integer> rebuiltColumns, int sourceCount) {
         List<Column> nextColumns = new ArrayList<>();
         IntStream.Builder nextSlots = IntStream.builder();
         List<ColumnTable> nextTables = new ArrayList<>();
         for (int column = 0; column < columns.size(); column++) {
-            if (requiredColumns.contains(columns.get(column))) {
+            if (requiredColumns.contains(columns.get(column)) && !rebuiltColumns.contains(column)) {
                 nextColumns.add(columns.get(column));
                 if (column < replayedCount) {
                     nextSlots.add(slotByColumn[column]);

@@ -82,11 +82,7 @@ final class Coverage {
 
     /** Returns the log time from which the column is complete without a backfill, or {@link Long#MAX_VALUE}. */
     long estimateCompletionTime() {
-        if (isDamaged || missingTime == UNKNOWN_TIME || window instanceof TimeWindow.Lifetime) {
-            return Long.MAX_VALUE;
-        }
-        long resolutionMillis = window instanceof TimeWindow.Sliding sliding ? sliding.resolutionMillis() : 1;
-        return window.getBucketStart(missingTime) + resolutionMillis - 1 + window.getTypicalLengthMillis();
+        return isDamaged || missingTime == UNKNOWN_TIME ? Long.MAX_VALUE : window.getExpiryTime(missingTime);
     }
 
     /** Returns whether {@code time} is earlier than what {@code source} had reported. */

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.schema.DecisionDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -15,6 +16,20 @@ record DecisionAvailability(PartitionWindows windows) {
     /** Writes the refusal as a command and returns true, unless the decision can run at {@code timeMillis} and later. */
     boolean tryWriteRefusal(StreamDefinition stream, int decisionId, long timeMillis, ByteWriter entry) {
         DecisionDefinition decision = stream.decisions().get(decisionId);
+        Schema schema = windows.getSchema();
+        if (decision.isDropped()
+                && !schema.getDeclaredStreams()
+                        .get(stream.id())
+                        .decisions()
+                        .get(decisionId)
+                        .isDropped()) {
+            CommandType.writeRefusal(
+                    ErrorCode.AGGREGATE_INCOMPLETE,
+                    "decision %s is new in schema version=%s, which is pending until its aggregates are complete"
+                            .formatted(decision.name(), schema.getVersion()),
+                    entry);
+            return true;
+        }
         if (decision.isDropped()) {
             CommandType.writeRefusal(
                     ErrorCode.UNKNOWN_DECISION,

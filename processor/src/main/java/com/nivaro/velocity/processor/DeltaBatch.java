@@ -14,7 +14,7 @@ final class DeltaBatch {
     int source;
     int destination;
 
-    /** Of the source when it sent the batch. The destination needs at least this version to read the deltas. */
+    /** The revision of the source when it sent the batch. The destination needs at least this one to read the deltas. */
     long schemaVersion;
 
     /** The number of the delta before the first. It is {@code firstSequence - 1} except at the start of a timeline. */

@@ -165,15 +165,13 @@ final class EntryApplier {
             case FORK -> components.lineage().applyFork(command, components.feed());
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
-            case APPEND,
-                    DELIVER,
-                    SKIP_DELTAS,
-                    DUPLICATE,
-                    REFUSE,
-                    REPEAT_BINDING,
-                    REPLAY_ANSWER,
-                    OMITTED,
-                    MARK_HISTORY -> {}
+            case DELIVER -> components.inbox().getLossDetector().checkDelivery(command);
+            case SKIP_DELTAS ->
+                components
+                        .inbox()
+                        .getLossDetector()
+                        .checkSkip(command, components.progress().getLogTime());
+            case APPEND, DUPLICATE, REFUSE, REPEAT_BINDING, REPLAY_ANSWER, OMITTED, MARK_HISTORY -> {}
         }
         return null;
     }

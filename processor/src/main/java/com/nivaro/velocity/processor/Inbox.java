@@ -39,7 +39,7 @@ final class Inbox {
     void writeDeliverCommand(ByteReader batch, ByteWriter entry) {
         int batchOffset = batch.getOffset();
         header.readHeader(batch);
-        long schemaVersion = windows.getSchema().getVersion();
+        long schemaVersion = windows.getSchema().getRevision();
         if (header.source >= sequenceBySource.length
                 || header.destination != partition
                 || header.schemaVersion > schemaVersion) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.AggregateDefinition;
 import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.protocol.ByteReader;
@@ -78,8 +79,8 @@ final class KeyWindows implements AutoCloseable {
         return time;
     }
 
-    static List<Column> listColumns(KeyDefinition key) {
-        return key.aggregates().stream()
+    static List<Column> listColumns(List<AggregateDefinition> aggregates) {
+        return aggregates.stream()
                 .flatMap(aggregate -> Column.listColumns(aggregate).stream())
                 .toList();
     }

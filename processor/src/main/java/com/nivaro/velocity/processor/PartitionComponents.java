@@ -27,7 +27,7 @@ record PartitionComponents(
                 new RecentRecords(hashSeed, digest),
                 windows,
                 inputLog,
-                new Outbox(partition, partitionCount, schema.getVersion()),
+                new Outbox(partition, partitionCount, schema.getRevision()),
                 new Inbox(partition, partitionCount, windows),
                 new OutcomeFeed(schema.getStreams().size()),
                 new KeyStateUpdates(),
@@ -39,10 +39,10 @@ record PartitionComponents(
         return windows.getSchema();
     }
 
-    /** Gives every component the shape of the next version of the schema. */
+    /** Gives every component the shape of a later revision of the schema. */
     void changeSchema(Schema next) {
         windows.changeSchema(next);
-        outbox.setSchemaVersion(next.getVersion());
+        outbox.setSchemaVersion(next.getRevision());
         feed.setStreamCount(next.getStreams().size());
     }
 

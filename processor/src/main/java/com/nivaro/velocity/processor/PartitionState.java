@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
 import java.util.UUID;
@@ -91,9 +92,9 @@ public final class PartitionState implements AutoCloseable {
 
     /** Applies the committed entry that fills {@code payload} from {@code offset}. Each command takes one offset. */
     public void applyEntry(long epoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
-        long schemaVersion = getSchema().getVersion();
+        long schemaRevision = getSchema().getRevision();
         applier.applyEntry(epoch, payload, offset, sink);
-        if (getSchema().getVersion() != schemaVersion) {
+        if (getSchema().getRevision() != schemaRevision) {
             validator = new RequestValidator(metadata.partition(), metadata.partitionCount(), components);
             reads = new ReadRequests(validator, components);
         }
@@ -104,7 +105,7 @@ public final class PartitionState implements AutoCloseable {
     }
 
     /**
-     * Writes a command that moves the partition from the version before {@code schema} to it. A write that was prepared
+     * Writes a command that moves the partition from an earlier revision to {@code schema}. A write that was prepared
      * before the command is applied must not follow it in the log.
      */
     public void writeSchemaCommand(Schema schema, ByteWriter entry) {
@@ -117,6 +118,10 @@ public final class PartitionState implements AutoCloseable {
      */
     public @Nullable BackfillBatch findBackfillBatch() {
         return BackfillBatch.findNextBatch(components.windows(), getLogTime());
+    }
+
+    public SchemaReadiness getSchemaReadiness() {
+        return new SchemaProgressRead(components.windows()).getReadiness(getLogTime());
     }
 
     /** Returns the epoch of the last applied command. */

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
@@ -9,8 +10,11 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -28,6 +32,9 @@ final class PartitionWindows implements AutoCloseable {
 
     /** Those of secondary keys that the batch of deltas being applied has advanced. */
     private final Set<Coverage> advancedCoverages = new HashSet<>();
+
+    /** By stream and key index: the id of the current layout. */
+    private final List<List<Integer>> layoutIdsByStream = new ArrayList<>();
 
     private Schema schema;
 
@@ -50,24 +57,35 @@ final class PartitionWindows implements AutoCloseable {
         this.inputLog = inputLog;
         this.digest = digest;
         snapshots = new WindowSnapshots(List.of(), inputLog);
-        changeSchema(schema);
+        changeSchema(0, schema);
     }
 
     Schema getSchema() {
         return schema;
     }
 
-    /** Moves to the next version. It invalidates every {@link WindowOperation}. */
+    /** Moves to any later revision. It invalidates every {@link WindowOperation}. */
     void changeSchema(Schema next) {
+        changeSchema(schema.getRevision(), next);
+    }
+
+    private void changeSchema(long previousRevision, Schema next) {
+        for (AggregateHistory.Entry entry : next.getHistory().entries()) {
+            if (entry.revision() > previousRevision) {
+                changeColumns(next.getStreams().get(entry.streamId()).keys().get(entry.keyIndex()), entry);
+            }
+        }
         List<KeyWindows> allWindows = new ArrayList<>();
         int[] firstIndexes = new int[next.getStreams().size() + 1];
         for (StreamDefinition stream : next.getStreams()) {
-            boolean isNew = stream.id() == layoutsByStream.size();
-            if (isNew) {
-                layoutsByStream.add(new ArrayList<>());
-                statisticsByStream.add(new EventStatistics());
+            List<KeyWindows> layouts = layoutsByStream.get(stream.id());
+            for (KeyDefinition key : stream.keys()) {
+                int layoutId = layoutIdsByStream.get(stream.id()).get(key.index());
+                layouts.set(
+                        layoutId,
+                        new KeyWindows(key, layoutId, layouts.get(layoutId).getColumns(), countSources(key)));
+                allWindows.add(layouts.get(layoutId));
             }
-            stream.keys().forEach(key -> allWindows.add(createWindows(key, isNew)));
             firstIndexes[stream.id() + 1] = allWindows.size();
         }
         schema = next;
@@ -79,9 +97,12 @@ final class PartitionWindows implements AutoCloseable {
                 .distinct()
                 .toList();
         windows = withEarlierLayouts.toArray(KeyWindows[]::new);
+        Map<KeyWindows, Integer> indexByWindows = new HashMap<>();
+        withEarlierLayouts.forEach(layout -> indexByWindows.put(layout, indexByWindows.size()));
         indexByLayout = layoutsByStream.stream()
-                .map(layouts ->
-                        layouts.stream().mapToInt(withEarlierLayouts::indexOf).toArray())
+                .map(layouts -> layouts.stream()
+                        .mapToInt(layout -> Objects.requireNonNull(indexByWindows.get(layout)))
+                        .toArray())
                 .toArray(int[][]::new);
     }
 
@@ -229,26 +250,35 @@ final class PartitionWindows implements AutoCloseable {
     }
 
     /** Only the columns that a stream begins with have all its events, so only those can use the shared store. */
-    private KeyWindows createWindows(KeyDefinition key, boolean isNewStream) {
+    private void changeColumns(KeyDefinition key, AggregateHistory.Entry entry) {
+        if (key.streamId() == layoutsByStream.size()) {
+            layoutsByStream.add(new ArrayList<>());
+            layoutIdsByStream.add(new ArrayList<>());
+            statisticsByStream.add(new EventStatistics());
+        }
         List<KeyWindows> layouts = layoutsByStream.get(key.streamId());
-        int sourceCount = key.index() == 0 ? 1 : partitionCount;
-        List<Column> required = KeyWindows.listColumns(key);
-        KeyWindows previous = isNewStream || key.index() >= getKeyNameCount(key.streamId())
-                ? null
-                : getWindows(key.streamId(), key.index());
+        List<Integer> layoutIds = layoutIdsByStream.get(key.streamId());
+        List<Column> required = KeyWindows.listColumns(entry.aggregates());
         ColumnStore columns;
-        if (isNewStream) {
-            columns = ColumnStore.createEmpty(required, hashSeed);
+        if (key.index() == layoutIds.size()) {
+            layoutIds.add(layouts.size());
+            columns = entry.isInitial()
+                    ? ColumnStore.createEmpty(required, hashSeed)
+                    : ColumnStore.createEmpty(List.of(), hashSeed)
+                            .createSuccessor(required, List.of(), countSources(key));
         } else {
-            ColumnStore base = previous == null ? ColumnStore.createEmpty(List.of(), hashSeed) : previous.getColumns();
-            columns = base.createSuccessor(required, sourceCount);
+            ColumnStore previous = layouts.get(layoutIds.get(key.index())).getColumns();
+            if (entry.rebuiltColumns().isEmpty() && Set.copyOf(required).equals(Set.copyOf(previous.getColumns()))) {
+                return;
+            }
+            layoutIds.set(key.index(), layouts.size());
+            columns = previous.createSuccessor(required, entry.rebuiltColumns(), countSources(key));
         }
-        if (previous != null && previous.getColumns().getColumns().equals(columns.getColumns())) {
-            layouts.set(previous.getLayoutId(), new KeyWindows(key, previous.getLayoutId(), columns, sourceCount));
-            return layouts.get(previous.getLayoutId());
-        }
-        layouts.add(new KeyWindows(key, layouts.size(), columns, sourceCount));
-        return layouts.getLast();
+        layouts.add(new KeyWindows(key.withAggregates(List.of()), layouts.size(), columns, countSources(key)));
+    }
+
+    private int countSources(KeyDefinition key) {
+        return key.index() == 0 ? 1 : partitionCount;
     }
 
     private int findWindowsIndex(int streamId, int keyHeader) {

@@ -23,18 +23,19 @@ final class SchemaApplier {
 
     static void writeSchemaCommand(Schema schema, ByteWriter entry) {
         int prefixOffset = CommandType.SCHEMA.beginCommand(entry);
-        schema.getSource().write(entry.writeVarLong(schema.getVersion()));
+        schema.getSource().withoutText().write(entry.writeVarLong(schema.getVersion()));
         SizePrefix.endContent(entry, prefixOffset);
     }
 
     /** Applies a {@link CommandType#SCHEMA}. */
     void applySchema(ByteReader command) {
         long version = command.readVarLong();
-        if (version != windows.getSchema().getVersion() + 1) {
-            throw new IllegalStateException("schema version=%d does not follow version=%d"
-                    .formatted(version, windows.getSchema().getVersion()));
+        Schema previous = windows.getSchema();
+        Schema schema = previous.resolveSuccessor(SchemaSource.read(command));
+        if (schema.getVersion() != version || schema.getRevision() <= previous.getRevision()) {
+            throw new IllegalStateException("schema version=%s with revision=%s does not follow revision=%s"
+                    .formatted(version, schema.getRevision(), previous.getRevision()));
         }
-        Schema schema = windows.getSchema().resolveSuccessor(SchemaSource.read(command));
         List<Coverage> existing = windows.listCoverages();
         components.changeSchema(schema);
         for (StreamDefinition stream : schema.getStreams()) {
@@ -46,7 +47,7 @@ final class SchemaApplier {
                             components.inbox().getLossDetector().checkAddedColumn(coverage);
                         }
                     }
-                    if (schema.getSource().backfills()) {
+                    if (schema.backfillsAfter(previous.getRevision())) {
                         coverage.requestBackfill(progress.getLogTime());
                     }
                 }

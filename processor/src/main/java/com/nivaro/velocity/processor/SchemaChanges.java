@@ -28,12 +28,13 @@ public final class SchemaChanges {
 
     private final List<SchemaProgress> partitions;
     private final List<Change> changes = new ArrayList<>();
-    private final List<String> warnings = new ArrayList<>();
+    private final Schema beforeSchema;
 
     /** {@code partitions} describes the stored data, and is empty if there is no cluster. */
     public SchemaChanges(Schema before, Schema after, List<SchemaProgress> partitions) {
         this.partitions = partitions;
-        for (StreamDefinition stream : after.getStreams()) {
+        beforeSchema = before;
+        for (StreamDefinition stream : after.getDeclaredStreams()) {
             if (stream.id() < before.getStreams().size()) {
                 compareStreams(before.getStreams().get(stream.id()), stream);
             } else {
@@ -46,16 +47,10 @@ public final class SchemaChanges {
         return List.copyOf(changes);
     }
 
-    /** Returns a message for each decision that is refused until a new aggregate is complete. */
-    public List<String> getWarnings() {
-        return List.copyOf(warnings);
-    }
-
     private void compareStreams(StreamDefinition before, StreamDefinition after) {
         compareFields("field", before.fields(), after.fields(), after);
         compareFields("state field", before.stateFields(), after.stateFields(), after);
-        List<String> incompleteNames = compareKeys(before.getPrimaryKey(), after.getPrimaryKey(), after);
-        for (KeyDefinition key : after.keys().subList(1, after.keys().size())) {
+        for (KeyDefinition key : after.keys()) {
             compareKeys(findElement(before.keys(), key.index()), key, after);
         }
         for (int id = 0; id < after.decisions().size(); id++) {
@@ -66,17 +61,6 @@ public final class SchemaChanges {
                     after.name() + "." + decision.name(),
                     previous == null || previous.isDropped() ? null : previous.fingerprint(),
                     decision.isDropped() ? null : decision.fingerprint());
-            List<String> awaitedNames = decision.listAggregateNames().stream()
-                    .filter(incompleteNames::contains)
-                    .toList();
-            if (!awaitedNames.isEmpty()) {
-                warnings.add("%s is refused until %s is complete"
-                        .formatted(
-                                id == after.requiredDecisionId()
-                                        ? "every append to " + after.name()
-                                        : "decision %s.%s".formatted(after.name(), decision.name()),
-                                String.join(", ", awaitedNames)));
-            }
         }
         addDifference("required_decision", after.name(), before.requiredDecisionId(), after.requiredDecisionId());
         addDifference("retention", after.name(), before.retentionMillis(), after.retentionMillis());
@@ -95,18 +79,16 @@ public final class SchemaChanges {
         }
     }
 
-    /** Returns the names of the aggregates that need a new column. */
-    private List<String> compareKeys(@Nullable KeyDefinition before, KeyDefinition after, StreamDefinition stream) {
+    private void compareKeys(@Nullable KeyDefinition before, KeyDefinition after, StreamDefinition stream) {
         String keyName = stream.name() + "." + after.name();
         addDifference(
                 "key",
                 keyName,
                 before == null || before.isDropped() ? null : keyName,
                 after.isDropped() ? null : keyName);
-        List<Column> existingColumns = before == null ? List.of() : KeyWindows.listColumns(before);
-        Set<Column> countedColumns = new HashSet<>(existingColumns);
+        Set<Column> countedColumns =
+                new HashSet<>(KeyWindows.listColumns(beforeSchema.getHistory().listAggregates(after)));
         MemoryEstimate estimate = MemoryEstimate.create(stream.id(), before, partitions);
-        List<String> incompleteNames = new ArrayList<>();
         for (String name : after.aggregateNames()) {
             List<Column> columns = findColumns(after, name);
             String action = findAction(before == null ? null : findColumns(before, name), columns);
@@ -117,12 +99,8 @@ public final class SchemaChanges {
                         .mapToLong(estimate::estimateBytes)
                         .sum();
                 changes.add(new Change(action, "aggregate", keyName + "." + name, memoryBytes));
-                if (!existingColumns.containsAll(requiredColumns)) {
-                    incompleteNames.add(name);
-                }
             }
         }
-        return incompleteNames;
     }
 
     private void addDifference(String kind, String name, @Nullable Object before, @Nullable Object after) {

@@ -1,8 +1,13 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.SchemaReadiness;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,8 +30,52 @@ record SchemaProgressRead(PartitionWindows windows) implements PreparedRead {
                         schema.getVersion(),
                         schema.getStreams().stream()
                                 .map(stream -> describeStream(stream.id(), asOf))
-                                .toList())
+                                .toList(),
+                        getReadiness(asOf),
+                        schema.getStreams().stream()
+                                .filter(stream -> hasDeletedEvents(stream, asOf))
+                                .map(StreamDefinition::id)
+                                .toList(),
+                        listAwaitedAggregates(asOf))
                 .write(answer);
+    }
+
+    SchemaReadiness getReadiness(long asOf) {
+        Schema schema = windows.getSchema();
+        List<SchemaReadiness.ColumnReference> damagedColumns = new ArrayList<>();
+        for (StreamDefinition stream : schema.getStreams()) {
+            for (KeyDefinition key : stream.keys()) {
+                ColumnStore columns =
+                        windows.getWindows(stream.id(), key.index()).getColumns();
+                // A rebuild would take such a lifetime aggregate from the undamaged partitions too, and for ever.
+                columns.selectColumns(Coverage::isDamaged).stream()
+                        .filter(index -> !(columns.getColumns().get(index).window() instanceof TimeWindow.Lifetime
+                                && hasDeletedEvents(stream, asOf)))
+                        .forEach(index -> damagedColumns.add(
+                                new SchemaReadiness.ColumnReference(stream.id(), key.index(), index)));
+            }
+        }
+        return new SchemaReadiness(
+                schema.getRevision(),
+                schema.isPending() && listAwaitedAggregates(asOf).isEmpty(),
+                damagedColumns);
+    }
+
+    private List<SchemaProgress.AwaitedAggregate> listAwaitedAggregates(long asOf) {
+        List<SchemaProgress.AwaitedAggregate> awaited = new ArrayList<>();
+        for (KeyDefinition key : windows.getSchema().listAwaitedKeys()) {
+            String streamName =
+                    windows.getSchema().getStreams().get(key.streamId()).name();
+            new AggregateResults(
+                            key, windows.getWindows(key.streamId(), key.index()).getColumns())
+                    .listIncompleteAggregates(asOf)
+                    .forEach(aggregate -> awaited.add(new SchemaProgress.AwaitedAggregate(streamName, aggregate)));
+        }
+        return awaited;
+    }
+
+    private boolean hasDeletedEvents(StreamDefinition stream, long asOf) {
+        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), asOf);
     }
 
     private SchemaProgress.Stream describeStream(int streamId, long asOf) {

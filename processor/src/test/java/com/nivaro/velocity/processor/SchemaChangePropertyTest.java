@@ -222,7 +222,7 @@ class SchemaChangePropertyTest {
                         .getState()
                         .writeDeltaBatch(destination, state.getDeliveredSequence(source), Integer.MAX_VALUE, batch);
                 if (DeltaBatchHeader.read(new ByteReader(batch.toByteArray())).schemaVersion()
-                        > state.getSchema().getVersion()) {
+                        > state.getSchema().getRevision()) {
                     return false;
                 }
                 ByteWriter entry = TestReplica.beginEntry(clock);

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.protocol;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * A change to the {@link MetadataState}. Repeating one has no further effect, so clients retry freely. The body of
@@ -14,7 +15,13 @@ public sealed interface MetadataCommand {
                 new Rebalance(reader.readList(NodeAddress::read), reader.readList(ByteReader::readVarInt));
             case RemoveNodes.CODE -> new RemoveNodes(reader.readList(ByteReader::readVarInt));
             case ApplySchema.CODE ->
-                new ApplySchema(reader.readVarInt(), reader.readString(), SchemaSource.read(reader));
+                new ApplySchema(
+                        reader.readVarInt(),
+                        reader.readString(),
+                        SchemaSource.read(reader),
+                        reader.hasRemaining()
+                                ? Set.copyOf(reader.readList(input -> input.readEnum(SchemaRisk.class)))
+                                : Set.of());
             default -> throw new MalformedDataException("unknown metadata command %d".formatted(code));
         };
     }
@@ -50,19 +57,27 @@ public sealed interface MetadataCommand {
      * Makes {@code source} the version after {@code baseVersion}, which must be the latest.
      *
      * @param sourceName the file name to use in error messages
+     * @param allowedRisks a change with any other risk is refused; a client of release 0.1.0 omits the list
      */
-    record ApplySchema(int baseVersion, String sourceName, SchemaSource source) implements MetadataCommand {
+    record ApplySchema(int baseVersion, String sourceName, SchemaSource source, Set<SchemaRisk> allowedRisks)
+            implements MetadataCommand {
         private static final int CODE = 3;
+
+        public ApplySchema(int baseVersion, String sourceName, SchemaSource source) {
+            this(baseVersion, sourceName, source, Set.of());
+        }
 
         @Override
         public void write(ByteWriter writer) {
             source.write(writer.writeByte(CODE).writeVarLong(baseVersion).writeString(sourceName));
+            writer.writeList(allowedRisks.stream().sorted().toList(), (risk, out) -> out.writeEnum(risk));
         }
 
         /** Omits the text, which the metadata retains, so that an audit record stays short. */
         @Override
         public String toString() {
-            return "ApplySchema[baseVersion=%d, backfills=%b]".formatted(baseVersion, source.backfills());
+            return "ApplySchema[baseVersion=%d, backfills=%b, allowedRisks=%s]"
+                    .formatted(baseVersion, source.backfills(), allowedRisks);
         }
     }
 }

@@ -6,8 +6,15 @@ import java.util.List;
  * How far one replica is with the schema: the answer to {@code READ_SCHEMA_PROGRESS}.
  *
  * @param streams by id
+ * @param purgedStreamIds the streams of which retention has deleted events
+ * @param awaitedAggregates those of a pending version that keep it from serving
  */
-public record SchemaProgress(long version, List<Stream> streams) {
+public record SchemaProgress(
+        long version,
+        List<Stream> streams,
+        SchemaReadiness readiness,
+        List<Integer> purgedStreamIds,
+        List<AwaitedAggregate> awaitedAggregates) {
     /** The {@code completionTime} of an aggregate that time alone does not complete, or whose sources are not known yet. */
     public static final long NEVER = Long.MAX_VALUE;
 
@@ -57,11 +64,29 @@ public record SchemaProgress(long version, List<Stream> streams) {
         }
     }
 
+    /** An incomplete aggregate of a pending version. */
+    public record AwaitedAggregate(String streamName, IncompleteAggregate aggregate) {
+        static AwaitedAggregate read(ByteReader reader) {
+            return new AwaitedAggregate(reader.readString(), IncompleteAggregate.read(reader));
+        }
+
+        void write(ByteWriter writer) {
+            aggregate.write(writer.writeString(streamName));
+        }
+    }
+
     public static SchemaProgress read(ByteReader reader) {
-        return new SchemaProgress(reader.readVarLong(), reader.readList(Stream::read));
+        return new SchemaProgress(
+                reader.readVarLong(),
+                reader.readList(Stream::read),
+                SchemaReadiness.read(reader),
+                reader.readList(ByteReader::readVarInt),
+                reader.readList(AwaitedAggregate::read));
     }
 
     public void write(ByteWriter writer) {
-        writer.writeVarLong(version).writeList(streams, Stream::write);
+        readiness.write(writer.writeVarLong(version).writeList(streams, Stream::write));
+        writer.writeList(purgedStreamIds, (streamId, out) -> out.writeVarLong(streamId))
+                .writeList(awaitedAggregates, AwaitedAggregate::write);
     }
 }

@@ -1,16 +1,66 @@
 package com.nivaro.velocity.protocol;
 
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
 /**
- * One version of a schema as an operator gave it.
+ * One version of a schema: what an operator gave, and what it was compiled to.
  *
+ * @param text empty in a partition's log, and for an old version that has been compacted
  * @param backfills whether the aggregates that are incomplete in this version are filled from stored events
+ * @param compiled empty in a request, for a version that release 0.1.0 stored, and between the first and the latest
  */
-public record SchemaSource(String text, boolean backfills) {
+@SuppressWarnings("ArrayRecordComponent")
+public record SchemaSource(String text, boolean backfills, byte[] compiled) {
+    private static final int FLAG_BACKFILLS = 1;
+    private static final int FLAG_COMPILED = 2;
+
+    public SchemaSource(String text, boolean backfills) {
+        this(text, backfills, new byte[0]);
+    }
+
     public static SchemaSource read(ByteReader reader) {
-        return new SchemaSource(reader.readString(), reader.readBoolean());
+        String text = reader.readString();
+        int flags = reader.readByte();
+        if (flags > (FLAG_BACKFILLS | FLAG_COMPILED)) {
+            throw new MalformedDataException("a schema has unknown flags=" + flags);
+        }
+        return new SchemaSource(
+                text,
+                (flags & FLAG_BACKFILLS) != 0,
+                (flags & FLAG_COMPILED) != 0 ? reader.readSizedBytes() : new byte[0]);
     }
 
     public void write(ByteWriter writer) {
-        writer.writeString(text).writeBoolean(backfills);
+        writer.writeString(text).writeByte((backfills ? FLAG_BACKFILLS : 0) | (isCompiled() ? FLAG_COMPILED : 0));
+        if (isCompiled()) {
+            writer.writeSizedBytes(compiled);
+        }
+    }
+
+    public boolean isCompiled() {
+        return compiled.length > 0;
+    }
+
+    public SchemaSource withoutText() {
+        return new SchemaSource("", backfills, compiled);
+    }
+
+    public SchemaSource withoutCompiled() {
+        return new SchemaSource(text, backfills);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof SchemaSource source
+                && text.equals(source.text)
+                && backfills == source.backfills
+                && Arrays.equals(compiled, source.compiled);
+    }
+
+    @Override
+    public int hashCode() {
+        return Objects.hash(text, backfills, Arrays.hashCode(compiled));
     }
 }

@@ -125,7 +125,11 @@ final class Simulation implements AutoCloseable {
     private void scheduleSchemaChanges(FaultInjector faults, long durationNanos) {
         for (int count = 1 + random.nextInt(4); count > 0; count--) {
             scheduler.schedule(random.nextLong(durationNanos - 600 * MILLISECOND), () -> {
-                cluster.getSchemas().commitVersion();
+                cluster.getSchemas().commitVersion(random.nextInt(4) == 0);
+                long rollbackDelayNanos = random.nextLong(2_400 * MILLISECOND);
+                if (scheduler.getNowNanos() + rollbackDelayNanos < durationNanos) {
+                    scheduler.schedule(rollbackDelayNanos, cluster.getSchemas()::commitRollback);
+                }
                 scheduler.schedule(250 * MILLISECOND, () -> workload.scheduleOperations(30, 300 * MILLISECOND));
                 scheduler.schedule(random.nextLong(250 * MILLISECOND, 550 * MILLISECOND), faults::injectFault);
             });
@@ -177,11 +181,16 @@ final class Simulation implements AutoCloseable {
             waitUntil("every drained node is removed", moves::isIdle);
             if (hasSchemaChanges) {
                 waitUntil("every node serves", cluster::isServing);
+                waitUntil("no schema version is pending", cluster.getSchemas()::isSettled);
                 scheduler.runFor(BACKFILL_TIMEOUT_NANOS);
             }
-            int firstCompleteIndex = hasSchemaChanges ? exchanges.size() : 0;
+            int firstCompleteIndex = cluster.getSchemas().hasSwitchedEarly() ? exchanges.size() : 0;
             auditHistory(faults.getClockTolerance());
             checkCompleteness(exchanges, firstCompleteIndex);
+            if (hasSchemaChanges && !hasMoves) {
+                timedTrace.accept("two zones lose their disks during a backfill");
+                new BackfillLossPhase(clients, random.split()).runPhase();
+            }
             operator.stopWatching();
             if (!hasMoves && !hasSchemaChanges && random.nextInt(4) == 0) {
                 new PairedDiskFaults(this, random.split(), timedTrace).runPhase();

@@ -70,6 +70,22 @@ class HardLimitTest {
         }
     }
 
+    /** The decision declines with the reason {@code inconsistent} if its aggregate ever lacks an approved event. */
+    @Property(seed = "5", tries = 6)
+    void keepsAuthorizingWhileTheFilterIsChangedAndRolledBack(@ForAll long seed) {
+        try (Run run = new Run(seed, EngineOptions.DEFAULTS)) {
+            run.startAuthorizations(4_000 * MILLISECOND);
+            run.scheduler.runFor(run.random.nextLong(300 * MILLISECOND));
+            run.cluster.getSchemas().commitVersion(false);
+            run.scheduler.runFor(run.random.nextLong(1_500 * MILLISECOND));
+            run.cluster.getSchemas().commitRollback();
+
+            run.checkOutcomes();
+            assertThat(run.refusalCount).isZero();
+            assertThat(run.cluster.getSchemas().isSettled()).isTrue();
+        }
+    }
+
     /** A cluster with one partition, and a client that repeats each authorization until it has an outcome. */
     private static final class Run implements ClusterObserver, AutoCloseable {
         final Scheduler scheduler = new Scheduler();
@@ -78,6 +94,7 @@ class HardLimitTest {
         final Outcome[] outcomes = new Outcome[AUTHORIZATION_COUNT];
         final long[] amounts;
         int entryCount;
+        int refusalCount;
 
         Run(long seed, EngineOptions options) {
             random = new SplittableRandom(seed);
@@ -133,6 +150,7 @@ class HardLimitTest {
             int status = frame.readByte();
             if (status != Responses.STATUS_OK) {
                 assertThat(ErrorCode.fromWireCode(status).isRetryable()).isTrue();
+                refusalCount++;
                 return;
             }
             frame.readBoolean();

@@ -41,7 +41,14 @@ class RandomFaultsTest {
 
     @Test
     void keepsEveryInvariantWhileTheSchemaChanges() {
-        assertThat(runSeeds(SCHEMA_SEED_COUNT, false, true)).contains("schema_versions", "record_scans");
+        assertThat(runSeeds(SCHEMA_SEED_COUNT, false, true))
+                .contains(
+                        "schema_versions",
+                        "record_scans",
+                        "schema_switches",
+                        "schema_cancellations",
+                        "schema_rollbacks",
+                        "column_rebuilds");
     }
 
     @Test

@@ -5,7 +5,6 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.SchemaChanges;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SchemaException;
-import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -25,7 +24,12 @@ import tools.jackson.databind.node.ObjectNode;
 @Command(
         name = "schema",
         description = "Show, check or change the schema.",
-        subcommands = {SchemaCommand.Show.class, SchemaCommand.Check.class, SchemaApplyCommand.class})
+        subcommands = {
+            SchemaCommand.Show.class,
+            SchemaCommand.Check.class,
+            SchemaApplyCommand.class,
+            SchemaRollbackCommand.class
+        })
 public final class SchemaCommand {
     private SchemaCommand() {}
 
@@ -40,20 +44,16 @@ public final class SchemaCommand {
 
         @Override
         protected Output sendRequests(VelocityClient client) {
-            List<SchemaProgress> partitions = client.getSchemaProgress();
-            List<SchemaSource> sources = SchemaReport.readSources(client, partitions);
-            int shownVersion = version == null ? sources.size() : version;
-            if (shownVersion < 1 || shownVersion > sources.size()) {
-                throw new IllegalArgumentException(
-                        "--schema-version=%d is outside 1 to %d".formatted(shownVersion, sources.size()));
-            }
-            String text = sources.get(shownVersion - 1).text();
-            SchemaReport report = new SchemaReport(shownVersion, "schema version " + shownVersion);
-            if (shownVersion == sources.size()) {
-                report.addProgress(client.getSchema(), partitions);
+            SchemaState state = SchemaState.readState(client);
+            long latestVersion = state.latest().getVersion();
+            SchemaReport report = new SchemaReport(version == null ? latestVersion : version);
+            String text = state.getText(report.getVersion(), "--schema-version");
+            if (report.getVersion() == latestVersion) {
+                report.addProgress(state);
             }
             report.getJson().put("text", text);
-            return new Output(report.getJson().toString(), report.getText().replaceAll("(?m)^", "# ") + text);
+            String comments = "schema version %s\n%s".formatted(report.getVersion(), report.getText());
+            return new Output(report.getJson().toString(), comments.replaceAll("(?m)^", "# ") + text);
         }
     }
 

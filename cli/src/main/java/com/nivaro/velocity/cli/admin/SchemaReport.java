@@ -1,67 +1,31 @@
 package com.nivaro.velocity.cli.admin;
 
+import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.TextTable;
-import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.SchemaChanges;
-import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.processor.SchemaEffects;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaProgress;
-import com.nivaro.velocity.protocol.SchemaSource;
-import com.nivaro.velocity.protocol.VelocityException;
-import java.time.Duration;
+import com.nivaro.velocity.protocol.SchemaRisk;
 import java.time.Instant;
-import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.locks.LockSupport;
-import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.JsonNodeFactory;
 import tools.jackson.databind.node.ObjectNode;
 
 /** The output of a {@code schema} command, as text and as JSON. */
 final class SchemaReport {
-    private static final Duration RETRY_DELAY = Duration.ofMillis(20);
-    private static final int MAX_READ_COUNT = 100;
     private static final double BYTES_PER_MEBIBYTE = 1 << 20;
 
     private final ObjectNode json = JsonNodeFactory.instance.objectNode();
     private final StringBuilder text = new StringBuilder();
 
-    SchemaReport(long version, String heading) {
+    private final long version;
+
+    SchemaReport(long version) {
+        this.version = version;
         json.put("version", version);
-        text.append(heading).append('\n');
-    }
-
-    /** Returns every version. A node's copy of the metadata can be behind {@code partitions} for a moment. */
-    static List<SchemaSource> readSources(VelocityClient client, List<SchemaProgress> partitions) {
-        long version =
-                partitions.stream().mapToLong(SchemaProgress::version).max().orElseThrow();
-        for (int readCount = 0; readCount < MAX_READ_COUNT; readCount++) {
-            List<SchemaSource> sources = client.getMetadata().schemas();
-            if (sources.size() >= version) {
-                return sources;
-            }
-            LockSupport.parkNanos(RETRY_DELAY.toNanos());
-        }
-        throw new VelocityException(
-                ErrorCode.POSITION_NOT_REACHED, "the node's metadata lacks schema version=" + version);
-    }
-
-    static boolean hasIncompleteAggregates(List<SchemaProgress> partitions) {
-        return listStreams(partitions).stream()
-                .anyMatch(stream -> !stream.incompleteAggregates().isEmpty());
-    }
-
-    /** Returns null if no backfill is running. */
-    static @Nullable String describeBackfill(List<SchemaProgress> partitions) {
-        long runningCount = partitions.stream()
-                .filter(partition -> partition.streams().stream().anyMatch(SchemaProgress.Stream::isBackfilling))
-                .count();
-        return runningCount == 0
-                ? null
-                : "backfill: at most %d events remain in %d of %d partitions"
-                        .formatted(countPendingEvents(partitions), runningCount, partitions.size());
     }
 
     /** Adds the changes to {@code json}, and returns them as text. */
@@ -83,47 +47,71 @@ final class SchemaReport {
         return lines.toString();
     }
 
-    /** A finished backfill has made the warnings obsolete, so {@code includesWarnings} is then false. */
-    void addChanges(SchemaChanges changes, boolean includesWarnings) {
+    void addChanges(SchemaChanges changes, SchemaEffects effects) {
         long memoryBytes = changes.getChanges().stream()
                 .mapToLong(SchemaChanges.Change::memoryBytes)
                 .sum();
         text.append(describeChanges(changes, true, json));
         text.append("estimated new memory in each zone: %s\n".formatted(formatMemory(memoryBytes)));
-        ArrayNode warnings = json.put("estimated_memory_bytes", memoryBytes).putArray("warnings");
-        for (String warning : includesWarnings ? changes.getWarnings() : List.<String>of()) {
-            warnings.add(warning);
-            text.append("warning: ").append(warning).append('\n');
+        ArrayNode array = json.put("estimated_memory_bytes", memoryBytes).putArray("effects");
+        ArrayNode warnings = json.putArray("warnings");
+        for (SchemaEffects.Effect effect : effects.getEffects()) {
+            SchemaRisk risk = effect.risk();
+            array.addObject()
+                    .put("description", effect.description())
+                    .put("option", risk == null ? null : risk.getOptionName());
+            text.append(risk == null ? "effect: " : "warning: ")
+                    .append(effect.description())
+                    .append('\n');
+            if (risk != null) {
+                warnings.add(effect.description());
+            }
         }
     }
 
-    void addProgress(SchemaDescriptor schema, List<SchemaProgress> partitions) {
-        Map<String, Long> completionTimes = new TreeMap<>();
-        for (SchemaProgress partition : partitions) {
+    void addProgress(SchemaState state) {
+        Schema latest = state.latest();
+        Map<String, Long> incompleteTimes = new TreeMap<>();
+        Map<String, Long> awaitedTimes = new TreeMap<>();
+        for (SchemaProgress partition : state.partitions()) {
             for (int streamId = 0; streamId < partition.streams().size(); streamId++) {
-                for (SchemaProgress.IncompleteAggregate aggregate :
-                        partition.streams().get(streamId).incompleteAggregates()) {
-                    String name = String.join(
-                            ".", schema.streams().get(streamId).name(), aggregate.keyName(), aggregate.name());
-                    completionTimes.merge(name, aggregate.completionTime(), Math::max);
-                }
+                String streamName = latest.getStreams().get(streamId).name();
+                partition
+                        .streams()
+                        .get(streamId)
+                        .incompleteAggregates()
+                        .forEach(aggregate -> mergeTime(streamName, aggregate, incompleteTimes));
             }
+            partition
+                    .awaitedAggregates()
+                    .forEach(awaited -> mergeTime(awaited.streamName(), awaited.aggregate(), awaitedTimes));
         }
         json.put(
                 "applied_version",
-                partitions.stream().mapToLong(SchemaProgress::version).min().orElseThrow());
-        json.put("backfill_remaining_event_count", countPendingEvents(partitions));
-        ArrayNode incomplete = json.putArray("incomplete");
-        completionTimes.forEach((name, time) -> {
-            String instant = time == SchemaProgress.NEVER
-                    ? null
-                    : Instant.ofEpochMilli(time).toString();
-            incomplete.addObject().put("name", name).put("complete_at", instant);
-            text.append("incomplete: %s, until %s\n"
-                    .formatted(name, instant == null ? "a backfill" : instant + " or a backfill"));
-        });
-        String backfill = describeBackfill(partitions);
+                state.partitions().stream()
+                        .mapToLong(SchemaProgress::version)
+                        .min()
+                        .orElseThrow());
+        json.put("serving_version", latest.isPending() ? latest.getRollbackVersion() : latest.getVersion());
+        json.put("pending_version", latest.isPending() ? Long.valueOf(latest.getVersion()) : null);
+        json.put("backfill_remaining_event_count", state.countPendingEvents());
+        if (latest.isPending()) {
+            text.append("pending: the aggregates and decisions of version %s still serve\n"
+                    .formatted(latest.getRollbackVersion()));
+        }
+        addAggregates("awaited", awaitedTimes);
+        addAggregates("incomplete", incompleteTimes);
+        String backfill = state.describeBackfill();
         text.append(backfill == null ? "" : backfill + "\n");
+    }
+
+    ClientCommand.Output createOutput(String status) {
+        json.put("valid", !status.equals("refused")).put("status", status);
+        return new ClientCommand.Output(json.toString(), "schema version %s: %s\n%s".formatted(version, status, text));
+    }
+
+    long getVersion() {
+        return version;
     }
 
     ObjectNode getJson() {
@@ -134,16 +122,24 @@ final class SchemaReport {
         return text.toString();
     }
 
-    private static long countPendingEvents(List<SchemaProgress> partitions) {
-        return listStreams(partitions).stream()
-                .mapToLong(SchemaProgress.Stream::pendingEventCount)
-                .sum();
+    private void addAggregates(String label, Map<String, Long> completionTimes) {
+        ArrayNode array = json.putArray(label);
+        completionTimes.forEach((name, time) -> {
+            String instant = time == SchemaProgress.NEVER
+                    ? null
+                    : Instant.ofEpochMilli(time).toString();
+            array.addObject().put("name", name).put("complete_at", instant);
+            text.append("%s: %s, until %s\n"
+                    .formatted(label, name, instant == null ? "a backfill" : instant + " or a backfill"));
+        });
     }
 
-    private static List<SchemaProgress.Stream> listStreams(List<SchemaProgress> partitions) {
-        return partitions.stream()
-                .flatMap(partition -> partition.streams().stream())
-                .toList();
+    private static void mergeTime(
+            String streamName, SchemaProgress.IncompleteAggregate aggregate, Map<String, Long> times) {
+        times.merge(
+                String.join(".", streamName, aggregate.keyName(), aggregate.name()),
+                aggregate.completionTime(),
+                Math::max);
     }
 
     private static String formatMemory(long byteCount) {

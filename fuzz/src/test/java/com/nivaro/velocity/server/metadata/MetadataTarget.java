@@ -7,6 +7,7 @@ import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.MetadataAnswer;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -55,15 +56,20 @@ public final class MetadataTarget implements FuzzTarget {
             observations.advanceTime(step * 500_000_000L);
             int nodeId = reader.readByte();
             if (nodeId == NodeAddress.NO_NODE) {
-                state = MetadataCommands.evaluateCommand(state, MetadataCommand.read(reader), observations);
+                state = MetadataCommands.evaluateCommand(
+                        state,
+                        MetadataCommand.read(reader),
+                        observations,
+                        () -> new SchemaCommands(Inputs.SCHEMA, false));
             } else {
                 observations.addReport(nodeId, NodeReport.read(reader));
             }
             state = MoveScheduler.advanceMoves(state, observations);
+            state = new SchemaCommands(Inputs.SCHEMA, false).advanceRevision(state, observations.listSchemaReports());
             ByteWriter writer = new ByteWriter();
-            state.write(writer);
+            MetadataAnswer.writeState(state, writer);
             try {
-                assertThat(MetadataState.read(new ByteReader(writer.toByteArray()))
+                assertThat(MetadataAnswer.readState(new ByteReader(writer.toByteArray()))
                                 .plan())
                         .isEqualTo(state.plan());
             } catch (MalformedDataException failure) {

@@ -59,6 +59,19 @@ public record DecisionDefinition(
                 .toList();
     }
 
+    DecisionDefinition withParameters(List<FieldDefinition> newParameters) {
+        return new DecisionDefinition(
+                name,
+                target,
+                newParameters,
+                requirements,
+                eventUpdates,
+                stateUpdates,
+                declineUpdates,
+                fingerprint,
+                isDropped);
+    }
+
     DecisionDefinition toDropped() {
         return new DecisionDefinition(name, target, parameters, List.of(), Map.of(), Map.of(), Map.of(), 0, true);
     }

@@ -46,7 +46,7 @@ public record KeyDefinition(
                 .orElse(null);
     }
 
-    KeyDefinition withAggregates(List<AggregateDefinition> newAggregates) {
+    public KeyDefinition withAggregates(List<AggregateDefinition> newAggregates) {
         List<String> names = Stream.concat(
                         aggregateNames.stream(), newAggregates.stream().map(AggregateDefinition::name))
                 .distinct()

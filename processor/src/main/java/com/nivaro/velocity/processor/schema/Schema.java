@@ -1,38 +1,41 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of the streams of a cluster, with their fields, aggregates and decisions. Its ids depend on the earlier
- * versions, which it retains. Thread-safe.
+ * One revision of the streams of a cluster, with their fields, aggregates and decisions. A version that needs new
+ * aggregates has two revisions: in the first it is pending, and in the second it serves. Thread-safe.
  */
 public final class Schema {
     private final SchemaSource source;
-    private final List<Schema> earlierVersions;
-    private final List<StreamDefinition> streams;
+    private final SchemaRevision revision;
+    private final Schema firstVersion;
     private final SchemaDescriptor descriptor;
-    private final long fingerprint;
+    private final List<KeyDefinition> awaitedKeys;
 
-    /** The last result of {@link #resolveSuccessor}, so that the partitions of a node compile each version once. */
-    private @Nullable Schema successor;
+    /** The successor that 0.1.0 stored, so that the partitions of a node parse each such version once. */
+    private @Nullable Schema legacySuccessor;
 
-    private Schema(SchemaSource source, String sourceName, List<Schema> earlierVersions) {
+    /** In the first version: the revision that was decoded last, which the partitions of a node share. */
+    private volatile @Nullable Schema lastDecoded;
+
+    private Schema(SchemaSource source, SchemaRevision revision, @Nullable Schema firstVersion) {
         this.source = source;
-        this.earlierVersions = earlierVersions;
-        CompiledSchema compiled = SchemaCompiler.compileSchema(
-                source.text(),
-                sourceName,
-                earlierVersions.isEmpty() ? List.of() : earlierVersions.getLast().streams,
-                true);
-        streams = compiled.streams();
-        fingerprint = compiled.fingerprint();
+        this.revision = revision;
+        this.firstVersion = firstVersion == null ? this : firstVersion;
+        List<StreamDefinition> streams = revision.serving().streams();
         descriptor = new SchemaDescriptor(
-                earlierVersions.size() + 1L,
+                revision.version(),
                 streams.stream().map(StreamDefinition::toDescriptor).toList());
+        awaitedKeys = revision.pending() == null
+                ? List.of()
+                : new Transition(streams, revision.getDeclared().streams()).listAwaitedKeys(revision.history());
     }
 
     /**
@@ -42,45 +45,82 @@ public final class Schema {
      * @throws SchemaException naming the line and the cause of the first mistake
      */
     public static Schema parse(String yamlText, String sourceName) {
-        return new Schema(new SchemaSource(yamlText, false), sourceName, List.of());
+        return createFirst(yamlText, sourceName, false);
     }
 
     /** Returns the last of {@code sources}, which are all versions of a cluster's schema. */
     public static Schema parseHistory(List<SchemaSource> sources) {
-        return parse(sources.getFirst().text(), "schema version 1").resolveHistory(sources);
+        SchemaSource first = sources.getFirst();
+        Schema firstVersion = first.isCompiled()
+                ? new Schema(first, SchemaRevision.decode(first.compiled()), null)
+                : createFirst(first.text(), "schema version 1", true);
+        return firstVersion.resolveHistory(sources);
     }
 
     /** Like {@link #parse}, for the next version. It also refuses a change that is unsafe for stored data. */
     public Schema parseSuccessor(SchemaSource nextSource, String sourceName) {
-        return new Schema(nextSource, sourceName, listVersions());
+        CompiledSchema compiled = SchemaCompiler.compileSchema(nextSource.text(), sourceName, getStreams(), false);
+        return createRevision(nextSource, revision.addVersion(compiled, nextSource.backfills()), firstVersion);
     }
 
-    /** Like {@link #parseSuccessor}, for a version that the cluster has accepted. */
-    public synchronized Schema resolveSuccessor(SchemaSource nextSource) {
-        if (successor == null || !successor.source.equals(nextSource)) {
-            successor = parseSuccessor(nextSource, "schema version " + (getVersion() + 1));
+    /** Returns a revision that the cluster has stored: any compiled one, or the next version as 0.1.0 stored it. */
+    public synchronized Schema resolveSuccessor(SchemaSource stored) {
+        if (stored.isCompiled()) {
+            return firstVersion.decodeRevision(stored);
         }
-        return successor;
+        if (legacySuccessor == null || !legacySuccessor.source.withoutCompiled().equals(stored)) {
+            CompiledSchema compiled = SchemaCompiler.compileSchema(
+                    stored.text(), "schema version " + (getVersion() + 1), getStreams(), true);
+            legacySuccessor =
+                    createRevision(stored, revision.addServingVersion(compiled, stored.backfills()), firstVersion);
+        }
+        return legacySuccessor;
     }
 
-    /** Like {@link #parseHistory}, if {@code sources} starts with this version and the earlier ones. */
+    /** Like {@link #parseHistory}, if {@code sources} starts with the first version of this schema. */
     public Schema resolveHistory(List<SchemaSource> sources) {
-        Schema schema = this;
-        while (schema.getVersion() < sources.size()) {
-            schema = schema.resolveSuccessor(sources.get((int) schema.getVersion()));
+        if (sources.size() > 1 && sources.getLast().isCompiled()) {
+            return resolveSuccessor(sources.getLast());
+        }
+        Schema schema = firstVersion;
+        for (SchemaSource stored : sources.subList(1, sources.size())) {
+            schema = schema.resolveSuccessor(stored);
         }
         return schema;
     }
 
-    /** Returns the versions from 1 to this one. */
-    public List<Schema> listVersions() {
-        return Stream.concat(earlierVersions.stream(), Stream.of(this)).toList();
+    /** Returns the revision in which the pending version serves. */
+    public Schema completeSwitch() {
+        return createRevision(source, revision.completeSwitch(), firstVersion);
+    }
+
+    /**
+     * Returns the revision that {@code reports} ask for, or this one. It rebuilds every column that a replica has found
+     * damaged, or else switches to the pending version if a replica of each partition is ready.
+     */
+    public Schema advanceRevision(List<ReplicaReport> reports, int partitionCount) {
+        List<ReplicaReport> current = reports.stream()
+                .filter(report -> report.schema().revision() == getRevision())
+                .toList();
+        List<ColumnReference> damagedColumns = current.stream()
+                .flatMap(report -> report.schema().damagedColumns().stream())
+                .toList();
+        if (!damagedColumns.isEmpty() && getVersion() > 1) {
+            return createRevision(source, revision.rebuildColumns(damagedColumns), firstVersion);
+        }
+        long readyCount = current.stream()
+                .filter(report -> report.schema().canSwitch())
+                .map(ReplicaReport::partition)
+                .distinct()
+                .count();
+        return isPending() && readyCount == partitionCount ? completeSwitch() : this;
     }
 
     public Schema getFirstVersion() {
-        return earlierVersions.isEmpty() ? this : earlierVersions.getFirst();
+        return firstVersion;
     }
 
+    /** Returns the stored form. Its text is empty if the revision was read from a partition. */
     public SchemaSource getSource() {
         return source;
     }
@@ -90,20 +130,77 @@ public final class Schema {
     }
 
     public long getVersion() {
-        return descriptor.version();
+        return revision.version();
+    }
+
+    /** Returns the number that orders all states of the schema. It also rises while the version stays the same. */
+    public long getRevision() {
+        return revision.number();
+    }
+
+    /** Returns whether a partition that comes from {@code previousRevision} backfills its incomplete aggregates. */
+    public boolean backfillsAfter(long previousRevision) {
+        return revision.backfillNumber() > previousRevision;
+    }
+
+    /** Returns the last version that served with other declarations, and still does if this one is pending; or 0. */
+    public long getRollbackVersion() {
+        return revision.rollbackVersion();
+    }
+
+    public boolean isPending() {
+        return revision.pending() != null;
+    }
+
+    /** Returns keys of the pending version, each with the aggregates that must be complete before the switch. */
+    public List<KeyDefinition> listAwaitedKeys() {
+        return awaitedKeys;
+    }
+
+    public AggregateHistory getHistory() {
+        return revision.history();
     }
 
     /** Returns a stable hash of the declarations and their order. Comments, quoting and layout do not change it. */
     public long getFingerprint() {
-        return fingerprint;
+        return revision.getDeclared().fingerprint();
     }
 
-    /** Returns the streams, indexed by id. */
+    /** Returns the {@link CompiledSchema#defects} of the declarations that serve. */
+    public List<String> getDefects() {
+        return revision.serving().defects();
+    }
+
+    /** Returns the streams that serve, indexed by id. */
     public List<StreamDefinition> getStreams() {
-        return streams;
+        return revision.serving().streams();
+    }
+
+    /** Like {@link #getStreams}, but those after the switch if the version is pending. */
+    public List<StreamDefinition> getDeclaredStreams() {
+        return revision.getDeclared().streams();
     }
 
     public boolean hasRetention() {
-        return streams.stream().anyMatch(StreamDefinition::hasRetention);
+        return getStreams().stream().anyMatch(StreamDefinition::hasRetention);
+    }
+
+    private Schema decodeRevision(SchemaSource stored) {
+        Schema decoded = lastDecoded;
+        if (decoded == null || !Arrays.equals(decoded.source.compiled(), stored.compiled())) {
+            decoded = new Schema(stored, SchemaRevision.decode(stored.compiled()), this);
+            lastDecoded = decoded;
+        }
+        return decoded;
+    }
+
+    private static Schema createFirst(String text, String sourceName, boolean isLegacy) {
+        CompiledSchema compiled = SchemaCompiler.compileSchema(text, sourceName, List.of(), isLegacy);
+        return createRevision(new SchemaSource(text, false), SchemaRevision.createFirst(compiled), null);
+    }
+
+    private static Schema createRevision(SchemaSource source, SchemaRevision revision, @Nullable Schema firstVersion) {
+        return new Schema(
+                new SchemaSource(source.text(), source.backfills(), revision.encode()), revision, firstVersion);
     }
 }

@@ -43,6 +43,11 @@ public record StreamDefinition(
         return hasRetention() && eventTime <= logTime - retentionMillis;
     }
 
+    StreamDefinition withKeys(List<KeyDefinition> newKeys) {
+        return new StreamDefinition(
+                id, name, fields, newKeys, stateFields, decisions, requiredDecisionId, retentionMillis, hashAlgorithm);
+    }
+
     SchemaDescriptor.Stream toDescriptor() {
         return new SchemaDescriptor.Stream(
                 name,

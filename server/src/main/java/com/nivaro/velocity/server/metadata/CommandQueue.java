@@ -10,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's work: it evaluates commands and advances moves, and proposes one resulting state at a time. */
@@ -24,7 +25,7 @@ final class CommandQueue {
     record Submission(
             MetadataCommand command, boolean isDryRun, long deadlineNanos, CompletableFuture<MetadataState> result) {}
 
-    /** The computation of the state after a command, or without one after the moves that are due. */
+    /** The computation of the state after a command, or without one after the moves and the schema step that are due. */
     private static final class Evaluation {
         final MetadataState base;
         final @Nullable Submission submission;
@@ -41,13 +42,16 @@ final class CommandQueue {
             next = base;
         }
 
-        void computeNextState(Observations observations) {
+        void computeNextState(Observations observations, Supplier<SchemaCommands> schemas) {
             if (submission == null) {
                 next = MoveScheduler.advanceMoves(base, observations);
+                if (observations.isSchemaStepDue(base.layout())) {
+                    next = schemas.get().advanceRevision(next, observations.listSchemaReports());
+                }
                 return;
             }
             try {
-                next = MetadataCommands.evaluateCommand(base, submission.command, observations);
+                next = MetadataCommands.evaluateCommand(base, submission.command, observations, schemas);
                 int stateBytes = encodeEntry(next).length;
                 if (stateBytes > MAX_STATE_BYTES) {
                     refusal = new VelocityException(
@@ -108,7 +112,7 @@ final class CommandQueue {
             startEvaluation(state, submission);
         } else if (nowNanos >= nextSchedulingNanos) {
             nextSchedulingNanos = nowNanos + SCHEDULING_INTERVAL_NANOS;
-            if (state.countRemainingMoves() > 0) {
+            if (state.countRemainingMoves() > 0 || observations.isSchemaStepDue(state.layout())) {
                 startEvaluation(state, null);
             }
         }
@@ -142,7 +146,8 @@ final class CommandQueue {
         Evaluation started = new Evaluation(state, submission);
         Observations copy = observations.createCopy();
         evaluation = started;
-        host.runInBackground(() -> started.computeNextState(copy), () -> started.isFinished = true);
+        host.runInBackground(
+                () -> started.computeNextState(copy, host::getSchemaCommands), () -> started.isFinished = true);
     }
 
     private void finishEvaluation(RaftReplica raft, MetadataState state, Evaluation finished) {

@@ -6,10 +6,10 @@ import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
-import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Validates and evaluates commands. Only the leader does, one at a time, and it replicates the resulting state. */
 final class MetadataCommands {
@@ -17,36 +17,16 @@ final class MetadataCommands {
     private static final int MAX_PORT = 65_535;
     private static final int MAX_HOST_LENGTH = 255;
 
-    /** A node compiles every version when it starts. */
-    private static final int MAX_SCHEMA_VERSION = 1000;
-
     private MetadataCommands() {}
 
     /** Returns the state after {@code command}, or throws {@link VelocityException} with the cause of its refusal. */
-    static MetadataState evaluateCommand(MetadataState state, MetadataCommand command, Observations observations) {
+    static MetadataState evaluateCommand(
+            MetadataState state, MetadataCommand command, Observations observations, Supplier<SchemaCommands> schemas) {
         return switch (command) {
             case MetadataCommand.Rebalance rebalance -> rebalanceNodes(state, rebalance, observations);
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
-            case MetadataCommand.ApplySchema change -> addSchema(state, change);
+            case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);
         };
-    }
-
-    /** The node that received {@code command} has checked its schema against the base version. */
-    private static MetadataState addSchema(MetadataState state, MetadataCommand.ApplySchema command) {
-        List<SchemaSource> schemas = new ArrayList<>(state.schemas());
-        if (command.baseVersion() < schemas.size()
-                && schemas.get(command.baseVersion()).equals(command.source())) {
-            return state;
-        }
-        if (command.baseVersion() != schemas.size()) {
-            throw createRefusal("the change is based on schema version=%d, but the cluster has version=%d; run it again"
-                    .formatted(command.baseVersion(), schemas.size()));
-        }
-        if (schemas.size() == MAX_SCHEMA_VERSION) {
-            throw createRefusal("the schema has its limit of %d versions".formatted(MAX_SCHEMA_VERSION));
-        }
-        schemas.add(command.source());
-        return state.withSchemas(schemas);
     }
 
     private static MetadataState rebalanceNodes(

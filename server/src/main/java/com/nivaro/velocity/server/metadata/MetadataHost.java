@@ -32,4 +32,7 @@ public interface MetadataHost {
     void deleteLog(Runnable callback);
 
     List<ReplicaReport> getReplicaReports();
+
+    /** Any thread may call it. */
+    SchemaCommands getSchemaCommands();
 }

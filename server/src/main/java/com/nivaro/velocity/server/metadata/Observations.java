@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.metadata;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ReplicaReport;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,8 @@ final class Observations {
 
     private record ReplicaLoad(long appliedBytes, double bytesPerSecond) {}
 
-    private record NodeSample(long receivedNanos, int shardCount, Map<Integer, ReplicaLoad> loads) {}
+    private record NodeSample(
+            long receivedNanos, int shardCount, Map<Integer, ReplicaLoad> loads, List<ReplicaReport> replicas) {}
 
     private final Map<Integer, NodeSample> samples = new HashMap<>();
     private final Map<Integer, Long> completedTargetVersions = new HashMap<>();
@@ -49,7 +51,7 @@ final class Observations {
                     replica.partition(),
                     new ReplicaLoad(replica.appliedBytes(), previous == null ? 0 : computeRate(previous, replica)));
         }
-        samples.put(nodeId, new NodeSample(nowNanos, report.shardCount(), loads));
+        samples.put(nodeId, new NodeSample(nowNanos, report.shardCount(), loads, report.replicas()));
     }
 
     boolean isLive(int nodeId) {
@@ -66,6 +68,23 @@ final class Observations {
     int getShardCount(int nodeId, int defaultCount) {
         NodeSample sample = samples.get(nodeId);
         return sample == null ? defaultCount : sample.shardCount();
+    }
+
+    /** Returns the reports of the live replicas that ask for a switch to the pending schema, or for a rebuild. */
+    List<ReplicaReport> listSchemaReports() {
+        return samples.entrySet().stream()
+                .filter(sample -> isLive(sample.getKey()))
+                .flatMap(sample -> sample.getValue().replicas().stream())
+                .filter(replica -> replica.schema().canSwitch()
+                        || !replica.schema().damagedColumns().isEmpty())
+                .toList();
+    }
+
+    boolean isSchemaStepDue(ClusterLayout layout) {
+        List<ReplicaReport> reports = listSchemaReports();
+        return reports.size() >= layout.getPartitionCount()
+                || reports.stream()
+                        .anyMatch(replica -> !replica.schema().damagedColumns().isEmpty());
     }
 
     boolean isMoveComplete(ClusterLayout layout, int partition) {

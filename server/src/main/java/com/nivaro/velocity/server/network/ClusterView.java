@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.network;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MetadataAnswer;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -22,9 +23,7 @@ public final class ClusterView {
     /** The addresses of the configured nodes override the map's, so that a whole cluster can change addresses. */
     public ClusterView(MetadataState state, NodeConfig config) {
         configuredNodes = config.layout().getNodes();
-        String firstText = state.schemas().getFirst().text();
-        current = createVersion(
-                state, firstText.equals(config.schemaText()) ? config.schema() : Schema.parseHistory(state.schemas()));
+        current = createVersion(state, Schema.parseHistory(state.schemas()));
     }
 
     public MetadataState getState() {
@@ -56,7 +55,7 @@ public final class ClusterView {
 
     private Version createVersion(MetadataState state, Schema earlierSchema) {
         ByteWriter writer = new ByteWriter();
-        state.write(writer);
+        MetadataAnswer.writeState(state, writer);
         ClusterLayout layout = state.layout().overrideAddresses(configuredNodes);
         layout.getNodes().forEach(node -> knownNodes.put(node.id(), node));
         return new Version(state, writer.toByteArray(), layout, earlierSchema.resolveHistory(state.schemas()));

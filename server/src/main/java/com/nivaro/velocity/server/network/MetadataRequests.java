@@ -6,13 +6,12 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.MetadataAnswer;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.RaftReplica;
-import com.nivaro.velocity.server.config.SecurityConfig;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -22,14 +21,12 @@ final class MetadataRequests {
     private static final int MAX_PENDING_COMMANDS = 64;
 
     private final ClusterView view;
-    private final SecurityConfig security;
     private final MetadataThread metadata;
     private final Executor shardExecutor;
     private int pendingCount;
 
-    MetadataRequests(ClusterView view, SecurityConfig security, MetadataThread metadata, Executor shardExecutor) {
+    MetadataRequests(ClusterView view, MetadataThread metadata, Executor shardExecutor) {
         this.view = view;
-        this.security = security;
         this.metadata = metadata;
         this.shardExecutor = shardExecutor;
     }
@@ -57,31 +54,19 @@ final class MetadataRequests {
     private void submitCommand(
             ClientSession session, long requestId, long deadlineNanos, boolean isDryRun, MetadataCommand command) {
         pendingCount++;
-        // Compiling a schema takes too long for the shard's thread or the metadata group's.
-        CompletableFuture<?> validation = command instanceof MetadataCommand.ApplySchema change
-                ? CompletableFuture.runAsync(
-                        () -> SchemaValidation.requireValidSchema(change, view.getSchema(), security))
-                : CompletableFuture.completedFuture(command);
-        validation.whenComplete((_, failure) -> {
-            if (failure == null) {
-                metadata.runWithService(service -> service.submitCommand(command, isDryRun, deadlineNanos)
-                        .whenComplete((state, refusal) -> sendResult(session, requestId, state, refusal)));
-            } else {
-                sendResult(session, requestId, null, failure.getCause());
-            }
-        });
+        metadata.runWithService(service -> service.submitCommand(command, isDryRun, deadlineNanos)
+                .whenComplete((state, refusal) -> sendResult(session, requestId, state, refusal)));
     }
 
     private void sendResult(
             ClientSession session, long requestId, @Nullable MetadataState state, @Nullable Throwable failure) {
         sendResponse(session, response -> {
             if (state != null) {
-                writeAnswer(response, requestId, state::write);
+                writeAnswer(response, requestId, writer -> MetadataAnswer.writeState(state, writer));
             } else if (failure instanceof VelocityException refusal) {
                 Responses.writeError(response, requestId, refusal.getCode(), String.valueOf(refusal.getMessage()));
             } else {
-                Responses.writeError(
-                        response, requestId, ErrorCode.INVALID_INPUT, "cannot compile the schema: " + failure);
+                Responses.writeError(response, requestId, ErrorCode.INVALID_INPUT, "the command failed: " + failure);
             }
         });
     }

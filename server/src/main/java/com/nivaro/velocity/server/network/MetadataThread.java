@@ -16,6 +16,7 @@ import com.nivaro.velocity.raft.RecoveredLog;
 import com.nivaro.velocity.server.metadata.MetadataHost;
 import com.nivaro.velocity.server.metadata.MetadataService;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
+import com.nivaro.velocity.server.metadata.SchemaCommands;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
@@ -163,11 +164,15 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     @Override
     public void applyState(MetadataState state) {
         long oldVersion = context.getLayout().getVersion();
-        long oldSchemaVersion = context.view().getSchema().getVersion();
+        long oldSchemaRevision = context.view().getSchema().getRevision();
         context.view().setState(state);
         Schema schema = context.view().getSchema();
-        if (schema.getVersion() > oldSchemaVersion) {
-            LOGGER.info("node {} has schema version {}", context.config().nodeId(), schema.getVersion());
+        if (schema.getRevision() > oldSchemaRevision) {
+            LOGGER.info(
+                    "node {} has schema version {}{}",
+                    context.config().nodeId(),
+                    schema.getVersion(),
+                    schema.isPending() ? ", which is pending" : "");
             shards.forEach(shard -> shard.updateSchema(schema));
         }
         ClusterLayout layout = context.getLayout();
@@ -194,6 +199,12 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         return shards.stream()
                 .flatMap(shard -> shard.getReplicaReports().stream())
                 .toList();
+    }
+
+    @Override
+    public SchemaCommands getSchemaCommands() {
+        return new SchemaCommands(
+                context.view().getSchema(), context.config().security().secret() != null);
     }
 
     /** Runs {@code task} on this thread, unless it has stopped. If it throws, the process halts. */

@@ -108,8 +108,7 @@ public final class ShardThread implements ShardHost {
         batcher =
                 new PeerBatcher(config.nodeId(), shardIndex, config.shardCount(), this::executeTask, links::getBuffer);
         this.metadata = metadata;
-        metadataRequests =
-                new MetadataRequests(context.view(), context.config().security(), metadata, this::executeTask);
+        metadataRequests = new MetadataRequests(context.view(), metadata, this::executeTask);
         shardBuffers =
                 Stream.generate(ByteWriter::new).limit(config.shardCount()).toArray(ByteWriter[]::new);
     }
@@ -282,6 +281,8 @@ public final class ShardThread implements ShardHost {
         counters.put("loop_iteration_count", iterationCount);
         if (shardIndex == 0) {
             resources.addCounters(counters);
+            Schema schema = context.view().getSchema();
+            counters.put("pending_schema_version", schema.isPending() ? schema.getVersion() : 0);
             counters.put("planned_move_count", (long)
                     context.view().getState().plan().size());
         }

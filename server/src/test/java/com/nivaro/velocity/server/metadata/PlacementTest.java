@@ -129,7 +129,9 @@ class PlacementTest {
     }
 
     private void submitCommand(MetadataCommand command) {
-        state = MetadataCommands.evaluateCommand(state, command, observations);
+        state = MetadataCommands.evaluateCommand(state, command, observations, () -> {
+            throw new AssertionError("the test has no schema");
+        });
     }
 
     /** Runs the plan to its end, and returns its number of replica moves. */

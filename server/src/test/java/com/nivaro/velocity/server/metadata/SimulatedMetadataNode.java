@@ -110,6 +110,11 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     }
 
     @Override
+    public SchemaCommands getSchemaCommands() {
+        throw new AssertionError("the test has no schema");
+    }
+
+    @Override
     public List<ReplicaReport> getReplicaReports() {
         ClusterLayout layout = snapshot.state().layout();
         return layout.getPartitions(id, 0, 1).stream()

@@ -1,34 +1,65 @@
 package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
- * The schema versions that the metadata group has committed. Each version gives three aggregates of both keys a new
- * condition that is always true. They get new columns and a backfill, and the model of their values stays the same.
+ * The schema as the metadata group holds it. Each version gives three aggregates of both keys, and that of the hard
+ * limit, a new condition that is always true. They get new columns and a backfill, and the model of their values stays
+ * the same.
  */
 public final class SimulatedSchemas {
     private static final long MAX_DELAY_NANOS = 300 * Scheduler.MILLISECOND;
+    private static final long REPORT_INTERVAL_NANOS = 50 * Scheduler.MILLISECOND;
 
     private final SimulatedCluster cluster;
+    private final List<String> texts =
+            new ArrayList<>(List.of(SimulatedCluster.SCHEMA.getSource().text()));
     private Schema latest = SimulatedCluster.SCHEMA;
+    private boolean hasSwitchedEarly;
 
     SimulatedSchemas(SimulatedCluster cluster) {
         this.cluster = cluster;
     }
 
     /** Commits the next version, which reaches each running node after a random delay. */
-    public void commitVersion() {
+    public void commitVersion(boolean switchesAtOnce) {
         String condition = "event.amount > -" + latest.getVersion();
-        String text = SimulatedCluster.SCHEMA
-                .getSource()
-                .text()
-                .replace("field: refunded, window: lifetime", "field: refunded, window: lifetime, where: " + condition)
-                .replace("function: min,", "function: min, where: %s,".formatted(condition))
-                .replace("where: event.refunded == 0", "where: event.refunded == 0 && " + condition);
-        latest = latest.resolveSuccessor(new SchemaSource(text, true));
-        cluster.countEvent("schema_versions");
-        cluster.getNodes().forEach(this::sendVersion);
+        commitText(
+                texts.getFirst()
+                        .replace(
+                                "field: refunded, window: lifetime",
+                                "field: refunded, window: lifetime, where: " + condition)
+                        .replace("function: min,", "function: min, where: %s,".formatted(condition))
+                        .replace("where: event.refunded == 0", "where: event.refunded == 0 && " + condition)
+                        .replace("!event.declined", "!event.declined && " + condition),
+                switchesAtOnce);
+    }
+
+    /** Cancels the pending version or returns to the previous one, if there is any. */
+    public void commitRollback() {
+        if (latest.getRollbackVersion() > 0) {
+            cluster.countEvent(latest.isPending() ? "schema_cancellations" : "schema_rollbacks");
+            commitText(texts.get((int) latest.getRollbackVersion() - 1), false);
+        }
+    }
+
+    /** Returns whether a version has served without being pending first, so that aggregates could be incomplete. */
+    public boolean hasSwitchedEarly() {
+        return hasSwitchedEarly;
+    }
+
+    /** Returns whether no version is pending, and every replica has the latest revision and no damaged column. */
+    public boolean isSettled() {
+        return !latest.isPending()
+                && cluster.listMembers().stream()
+                        .flatMap(node -> node.getReplicaReports().stream())
+                        .map(ReplicaReport::schema)
+                        .allMatch(report -> report.revision() == latest.getRevision()
+                                && report.damagedColumns().isEmpty());
     }
 
     void sendVersion(SimulatedNode node) {
@@ -39,5 +70,33 @@ public final class SimulatedSchemas {
                             cluster.splitRandom().nextLong(MAX_DELAY_NANOS),
                             () -> node.submitToShards(shard -> shard.updateSchema(schema)));
         }
+    }
+
+    private void commitText(String text, boolean switchesAtOnce) {
+        if (latest.getVersion() == 1) {
+            cluster.getScheduler().schedule(REPORT_INTERVAL_NANOS, this::collectReports);
+        }
+        texts.add(text);
+        Schema next = latest.parseSuccessor(new SchemaSource(text, true), "simulator");
+        hasSwitchedEarly |= switchesAtOnce;
+        commitRevision(switchesAtOnce ? next.completeSwitch() : next, "schema_versions");
+    }
+
+    private void collectReports() {
+        List<ReplicaReport> reports = cluster.getNodes().stream()
+                .filter(node -> !node.isPaused())
+                .flatMap(node -> node.getReplicaReports().stream())
+                .toList();
+        Schema next = latest.advanceRevision(reports, cluster.getLayout().getPartitionCount());
+        if (next.getRevision() > latest.getRevision()) {
+            commitRevision(next, next.isPending() == latest.isPending() ? "column_rebuilds" : "schema_switches");
+        }
+        cluster.getScheduler().schedule(REPORT_INTERVAL_NANOS, this::collectReports);
+    }
+
+    private void commitRevision(Schema next, String eventName) {
+        latest = next;
+        cluster.countEvent(eventName);
+        cluster.getNodes().forEach(this::sendVersion);
     }
 }

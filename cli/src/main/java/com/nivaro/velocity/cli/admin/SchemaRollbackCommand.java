@@ -1,0 +1,36 @@
+package com.nivaro.velocity.cli.admin;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.schema.RollbackText;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code velocity schema rollback}. */
+@Command(
+        name = "rollback",
+        description = "Cancel the pending version, or return to the one that served before, with a backfill.")
+final class SchemaRollbackCommand extends SchemaChangeCommand {
+    private static final String VERSION_OPTION = "--schema-version";
+
+    @Option(names = VERSION_OPTION, paramLabel = "N", description = "Return to this version instead.")
+    private @Nullable Long version;
+
+    @Override
+    protected Output sendRequests(VelocityClient client) {
+        SchemaState state = SchemaState.readState(client);
+        Schema latest = state.latest();
+        if (version == null && latest.getRollbackVersion() == 0) {
+            throw new IllegalArgumentException("there is nothing to roll back: no version had other declarations");
+        }
+        long targetVersion = Objects.requireNonNullElse(version, latest.getRollbackVersion());
+        String text = RollbackText.createText(
+                state.getText(targetVersion, VERSION_OPTION),
+                state.sources().getLast().text(),
+                latest);
+        return changeSchema(client, state, new SchemaSource(text, true), "schema version " + targetVersion);
+    }
+}

@@ -1,0 +1,158 @@
+package com.nivaro.velocity.processor.schema;
+
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * The aggregates that each key has computed over time. The layout of checkpoints and deltas follows from it, and it is
+ * all that a partition needs of the versions before the latest. A revision that changes no aggregate adds nothing.
+ */
+public record AggregateHistory(List<Entry> entries) {
+    static final AggregateHistory EMPTY = new AggregateHistory(List.of());
+
+    /**
+     * The aggregates that a key computes from {@code revision} on, including those of a pending version.
+     *
+     * @param isInitial whether the revision creates the stream, so that the aggregates have all its events
+     * @param rebuiltColumns the indexes, before this entry, of the columns that start again without events
+     */
+    public record Entry(
+            long revision,
+            int streamId,
+            int keyIndex,
+            boolean isInitial,
+            List<AggregateDefinition> aggregates,
+            List<Integer> rebuiltColumns) {}
+
+    /** Returns the aggregates that {@code key} computes now. */
+    public List<AggregateDefinition> listAggregates(KeyDefinition key) {
+        return findLatest(entries, key.streamId(), key.index())
+                .map(Entry::aggregates)
+                .orElse(List.of());
+    }
+
+    /** Returns whether {@code key} has computed {@code aggregate} ever since its stream was created. */
+    boolean isOriginal(KeyDefinition key, AggregateDefinition aggregate) {
+        List<Entry> keyEntries = entries.stream()
+                .filter(entry -> entry.streamId == key.streamId() && entry.keyIndex == key.index())
+                .toList();
+        Computation computation = Computation.describeAggregate(aggregate);
+        return !keyEntries.isEmpty()
+                && keyEntries.getFirst().isInitial
+                && keyEntries.stream()
+                        .allMatch(entry ->
+                                Computation.describeAggregates(entry.aggregates).contains(computation));
+    }
+
+    /** Adds an entry for each key of {@code streams} that is new, or for which {@code aggregatesByKey} has changed. */
+    AggregateHistory addRevision(
+            long revision,
+            List<StreamDefinition> streams,
+            Function<KeyDefinition, List<AggregateDefinition>> aggregatesByKey) {
+        List<Entry> nextEntries = new ArrayList<>(entries);
+        for (StreamDefinition stream : streams) {
+            boolean isInitial = findLatest(entries, stream.id(), 0).isEmpty();
+            for (KeyDefinition key : stream.keys()) {
+                List<AggregateDefinition> aggregates = aggregatesByKey.apply(key);
+                if (findLatest(entries, stream.id(), key.index())
+                        .filter(latest -> describeSet(latest.aggregates).equals(describeSet(aggregates)))
+                        .isEmpty()) {
+                    nextEntries.add(new Entry(revision, stream.id(), key.index(), isInitial, aggregates, List.of()));
+                }
+            }
+        }
+        return new AggregateHistory(List.copyOf(nextEntries));
+    }
+
+    AggregateHistory addRebuild(long revision, List<StreamDefinition> streams, Collection<ColumnReference> columns) {
+        List<Entry> nextEntries = new ArrayList<>(entries);
+        for (KeyDefinition key :
+                streams.stream().flatMap(stream -> stream.keys().stream()).toList()) {
+            List<Integer> indexes = columns.stream()
+                    .filter(column -> column.streamId() == key.streamId() && column.keyIndex() == key.index())
+                    .map(ColumnReference::index)
+                    .distinct()
+                    .toList();
+            if (!indexes.isEmpty()) {
+                nextEntries.add(new Entry(revision, key.streamId(), key.index(), false, listAggregates(key), indexes));
+            }
+        }
+        return new AggregateHistory(List.copyOf(nextEntries));
+    }
+
+    /** An aggregate is its index + 1 in the key's previous entry, or 0 and its definition. */
+    void write(ByteWriter writer) {
+        writer.writeVarLong(entries.size());
+        for (int index = 0; index < entries.size(); index++) {
+            Entry entry = entries.get(index);
+            List<Computation> previous = findLatest(entries.subList(0, index), entry.streamId, entry.keyIndex)
+                    .map(latest -> Computation.describeAggregates(latest.aggregates))
+                    .orElse(List.of());
+            writer.writeVarLong(entry.revision).writeVarLong(entry.streamId).writeVarLong(entry.keyIndex);
+            writer.writeBoolean(entry.isInitial).writeList(entry.aggregates, (aggregate, out) -> {
+                int previousIndex = previous.indexOf(Computation.describeAggregate(aggregate));
+                out.writeVarLong(previousIndex + 1L);
+                if (previousIndex < 0) {
+                    SchemaCodec.writeAggregate(aggregate, out);
+                }
+            });
+            writer.writeList(entry.rebuiltColumns, (column, out) -> out.writeVarLong(column));
+        }
+    }
+
+    static AggregateHistory read(ByteReader reader, List<StreamDefinition> streams) {
+        List<Entry> entries = new ArrayList<>();
+        for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
+            long revision = reader.readVarLong();
+            StreamDefinition stream = FieldCodec.readReference(reader, streams);
+            int keyIndex = FieldCodec.readReference(reader, stream.keys()).index();
+            boolean isInitial = reader.readBoolean();
+            // Keys first appear in the order of their ids, and only together with their stream as initial ones.
+            boolean followsLowerKey = keyIndex > 0
+                    ? findLatest(entries, stream.id(), keyIndex - 1).isPresent()
+                    : stream.id() == 0
+                            || findLatest(entries, stream.id() - 1, 0).isPresent();
+            Optional<Entry> latest = findLatest(entries, stream.id(), keyIndex);
+            FieldCodec.requireValid(
+                    followsLowerKey
+                            && !(isInitial && latest.isPresent())
+                            && revision >= (entries.isEmpty() ? 1 : entries.getLast().revision),
+                    "history of aggregates");
+            List<AggregateDefinition> previous = latest.map(Entry::aggregates).orElse(List.of());
+            List<AggregateDefinition> aggregates = reader.readList(input -> {
+                int reference = input.readVarInt();
+                FieldCodec.requireValid(reference <= previous.size(), "reference to an aggregate");
+                return reference == 0 ? SchemaCodec.readAggregate(input, stream.fields()) : previous.get(reference - 1);
+            });
+            entries.add(new Entry(
+                    revision, stream.id(), keyIndex, isInitial, aggregates, reader.readList(ByteReader::readVarInt)));
+        }
+        return new AggregateHistory(List.copyOf(entries));
+    }
+
+    /** Returns whether every key of {@code streams} has an entry, and computes all its aggregates. */
+    boolean coversStreams(List<StreamDefinition> streams) {
+        return streams.stream()
+                .flatMap(stream -> stream.keys().stream())
+                .allMatch(key -> findLatest(entries, key.streamId(), key.index())
+                        .filter(latest -> describeSet(latest.aggregates).containsAll(describeSet(key.aggregates())))
+                        .isPresent());
+    }
+
+    private static Set<Computation> describeSet(List<AggregateDefinition> aggregates) {
+        return Set.copyOf(Computation.describeAggregates(aggregates));
+    }
+
+    private static Optional<Entry> findLatest(List<Entry> entries, int streamId, int keyIndex) {
+        return entries.reversed().stream()
+                .filter(entry -> entry.streamId == streamId && entry.keyIndex == keyIndex)
+                .findFirst();
+    }
+}

@@ -1,0 +1,94 @@
+package com.nivaro.velocity.processor.schema;
+
+import java.util.List;
+import java.util.function.BinaryOperator;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/** The step from the streams that serve to those that a new version declares. */
+record Transition(List<StreamDefinition> serving, List<StreamDefinition> declared) {
+    /**
+     * Returns the declared keys, with only those aggregates that must be complete before the version serves: the ones
+     * that replace a served aggregate of their name, and the ones that a decision begins to read.
+     */
+    List<KeyDefinition> listAwaitedKeys(AggregateHistory history) {
+        return declared.stream()
+                .limit(serving.size())
+                .flatMap(stream -> stream.keys().stream())
+                .map(key -> key.withAggregates(key.aggregates().stream()
+                        .filter(aggregate ->
+                                isRedefined(key, aggregate) || (key.index() == 0 && isNewlyRead(key, aggregate)))
+                        .filter(aggregate -> !history.isOriginal(key, aggregate))
+                        .toList()))
+                .filter(key -> !key.aggregates().isEmpty())
+                .toList();
+    }
+
+    /** Returns the streams that serve while the version is pending: the present behaviour, with all the declared ids. */
+    List<StreamDefinition> listInterimStreams() {
+        return mergeById(serving, declared, Transition::extendStream, stream -> stream);
+    }
+
+    private boolean isRedefined(KeyDefinition key, AggregateDefinition aggregate) {
+        List<KeyDefinition> servedKeys = serving.get(key.streamId()).keys();
+        AggregateDefinition served =
+                key.index() < servedKeys.size() ? servedKeys.get(key.index()).findAggregate(aggregate.name()) : null;
+        return served != null
+                && !Computation.describeAggregate(served).equals(Computation.describeAggregate(aggregate));
+    }
+
+    private boolean isNewlyRead(KeyDefinition key, AggregateDefinition aggregate) {
+        StreamDefinition before = serving.get(key.streamId());
+        StreamDefinition after = declared.get(key.streamId());
+        Computation computation = Computation.describeAggregate(aggregate);
+        return IntStream.range(0, after.decisions().size())
+                .anyMatch(id -> readsComputation(after, id, computation)
+                        && (!readsComputation(before, id, computation)
+                                || (id == after.requiredDecisionId() && id != before.requiredDecisionId())));
+    }
+
+    private static boolean readsComputation(StreamDefinition stream, int decisionId, Computation computation) {
+        List<String> names = decisionId < stream.decisions().size()
+                ? stream.decisions().get(decisionId).listAggregateNames()
+                : List.of();
+        return stream.getPrimaryKey().aggregates().stream()
+                .filter(aggregate -> names.contains(aggregate.name()))
+                .map(Computation::describeAggregate)
+                .anyMatch(computation::equals);
+    }
+
+    private static StreamDefinition extendStream(StreamDefinition before, StreamDefinition after) {
+        return new StreamDefinition(
+                before.id(),
+                before.name(),
+                extendFields(before.fields(), after.fields()),
+                mergeById(
+                        before.keys(),
+                        after.keys(),
+                        (served, key) -> key.withAggregates(served.aggregates()),
+                        key -> key.withAggregates(List.of())),
+                extendFields(before.stateFields(), after.stateFields()),
+                mergeById(
+                        before.decisions(),
+                        after.decisions(),
+                        (served, decision) ->
+                                served.withParameters(extendFields(served.parameters(), decision.parameters())),
+                        DecisionDefinition::toDropped),
+                before.requiredDecisionId(),
+                before.retentionMillis(),
+                before.hashAlgorithm());
+    }
+
+    private static List<FieldDefinition> extendFields(List<FieldDefinition> before, List<FieldDefinition> after) {
+        return mergeById(before, after, (served, _) -> served, field -> field);
+    }
+
+    private static <T> List<T> mergeById(
+            List<T> before, List<T> after, BinaryOperator<T> mergeExisting, UnaryOperator<T> convertNew) {
+        return IntStream.range(0, after.size())
+                .mapToObj(id -> id < before.size()
+                        ? mergeExisting.apply(before.get(id), after.get(id))
+                        : convertNew.apply(after.get(id)))
+                .toList();
+    }
+}

@@ -1,0 +1,18 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.Locale;
+
+/** A harmful effect of a schema change. The change has it only if the operator allows it by name. Ordinals are sent. */
+public enum SchemaRisk {
+    /** An aggregate would never be complete, or a version would stay pending for ever. */
+    INCOMPLETE_AGGREGATES,
+    /** The state of an aggregate would be freed, and the stream's retention keeps a backfill from restoring it. */
+    AGGREGATE_LOSS,
+    /** The version serves at once instead of being pending, so decisions are refused until its aggregates are complete. */
+    REFUSALS;
+
+    /** Returns the option of {@code velocity schema apply} that allows the effect. */
+    public String getOptionName() {
+        return "--allow-" + name().toLowerCase(Locale.ROOT).replace('_', '-');
+    }
+}

@@ -1,0 +1,117 @@
+package com.nivaro.velocity.server.metadata;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MetadataAnswer;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.SchemaReadiness;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** What the leader of the metadata group records, refuses and compacts. */
+class SchemaHistoryTest {
+    private static final String TEXT = """
+            streams:
+              charges:
+                retention: 1d
+                fields: {card: string, amount: int}
+                primary_key: card
+                aggregates:
+                  card:
+                    total: {function: sum, field: amount, window: lifetime}
+                    recent: {function: count, window: 1000s}
+            """;
+    private static final Schema FIRST = Schema.parse(TEXT, "s.yaml");
+    private static final List<NodeAddress> NODES = IntStream.rangeClosed(1, 3)
+            .mapToObj(id -> new NodeAddress(id, "zone" + id, "host", id))
+            .toList();
+
+    private final SchemaCommands commands = new SchemaCommands(FIRST, false);
+    private MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 2, NODES), TEXT)
+            .withSchemas(List.of(FIRST.getSource()));
+
+    @Test
+    void refusesToDeleteOrAddWhatRetentionKeepsABackfillFromRestoring() {
+        String edited = TEXT.replace("lifetime", "30d");
+        assertThatThrownBy(() -> addVersion(edited))
+                .hasMessageContainingAll("charges.card.total", "--allow-aggregate-loss");
+
+        addVersion(edited, SchemaRisk.AGGREGATE_LOSS);
+        assertThat(addVersion(TEXT).isPending()).as("cancelling is harmless").isFalse();
+
+        addVersion(edited, SchemaRisk.AGGREGATE_LOSS, SchemaRisk.REFUSALS);
+        assertThatThrownBy(() -> addVersion(TEXT, SchemaRisk.AGGREGATE_LOSS))
+                .hasMessageContainingAll("can never be complete", "--allow-incomplete-aggregates");
+    }
+
+    @Test
+    void switchesOnlyWhenEveryPartitionIsReadyAtTheLatestRevision() {
+        long revision = addVersion(TEXT.replace("1000s", "2h")).getRevision();
+
+        assertThat(commands.advanceRevision(state, List.of(reportReady(0, revision), reportReady(0, revision))))
+                .isSameAs(state);
+        assertThat(commands.advanceRevision(state, List.of(reportReady(0, revision), reportReady(1, revision - 1))))
+                .isSameAs(state);
+        state = commands.advanceRevision(state, List.of(reportReady(0, revision), reportReady(1, revision)));
+
+        Schema switched = Schema.parseHistory(state.schemas());
+        assertThat(switched.isPending()).isFalse();
+        assertThat(switched.getVersion()).isEqualTo(2);
+    }
+
+    /** Release 0.1.0 accepted 1,000 versions, and 4 MiB of them. */
+    @Test
+    void keepsTheHistorySmallAndLetsANewPartitionSkipIt() {
+        String comment = "# " + "c".repeat(6000) + "\n";
+        for (int version = 2; version <= 1200; version++) {
+            addVersion(comment + TEXT.replace("1000s", (1000 + version / 10) + "s"), SchemaRisk.REFUSALS);
+        }
+        ByteWriter writer = new ByteWriter();
+        MetadataAnswer.writeState(state, writer);
+        Schema latest = Schema.parseHistory(
+                MetadataAnswer.readState(new ByteReader(writer.toByteArray())).schemas());
+
+        assertThat(writer.getSize()).isLessThan(600_000);
+        assertThat(latest.getSource().compiled().length).isLessThan(6000);
+        assertThat(state.schemas().get((int) latest.getRollbackVersion() - 1).text())
+                .contains("1119s");
+        assertThat(MetadataState.read(new ByteReader(writer.toByteArray())).schemas())
+                .as("what a client of release 0.1.0 reads")
+                .noneMatch(SchemaSource::isCompiled);
+        try (PartitionState partition = new PartitionState(latest, 0, 2, 1, null)) {
+            ByteWriter entry = new ByteWriter().writeLong(1);
+            partition.writeSchemaCommand(latest, entry);
+            partition.applyEntry(1, entry.toByteArray(), 0, null);
+            try (PartitionState restored = new PartitionState(
+                    FIRST, 0, 2, 1, partition.beginCheckpoint().encodeMetadata())) {
+                assertThat(restored.getSchema().getVersion()).isEqualTo(1200);
+            }
+        }
+    }
+
+    private Schema addVersion(String text, SchemaRisk... risks) {
+        state = commands.addVersion(
+                state,
+                new MetadataCommand.ApplySchema(
+                        state.schemas().size(), "s.yaml", new SchemaSource(text, true), Set.of(risks)));
+        return FIRST.resolveHistory(state.schemas());
+    }
+
+    private static ReplicaReport reportReady(int partition, long revision) {
+        return new ReplicaReport(partition, 0, 0, new SchemaReadiness(revision, true, List.of()));
+    }
+}
