@@ -63,6 +63,11 @@ public final class Lineage {
         return !contains(earlierMark) || Mark.parse(earlierMark).timelinesHash != hashTimelines(listOffsets());
     }
 
+    /** Returns whether the cluster has ever been restored or has accepted data loss. */
+    public boolean hasForked() {
+        return partitions.stream().anyMatch(partition -> partition.timelines.size() > 1);
+    }
+
     private List<Long> listOffsets() {
         return partitions.stream().map(Partition::offset).toList();
     }

@@ -289,6 +289,11 @@ public final class VelocityClient implements AutoCloseable {
                 .sum();
     }
 
+    /** Returns the newest schema once nodes of two zones have answered, so that no announcement is still in transit. */
+    public CompletableFuture<SchemaDescriptor> refreshSchemaAsync(Duration timeout) {
+        return startCall(timeout, SchemaCalls::refreshSchema);
+    }
+
     /** Returns the newest schema that a node has announced. */
     public SchemaDescriptor getSchema() {
         return waitForCluster(null).getSchema();

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param clientProperties given to the consumer, the dead-letter producer and the admin client
  * @param metricsAddress where to serve Prometheus metrics, or null for nowhere
  * @param stopsAtEnd whether to stop when the assigned partitions have no further record
+ * @param trustsOffsets whether to resume at offsets without a history mark on a cluster that has lost writes
  */
 public record ConnectorOptions(
         Map<String, String> clientProperties,
@@ -23,7 +24,8 @@ public record ConnectorOptions(
         String groupId,
         String deadLetterTopic,
         @Nullable InetSocketAddress metricsAddress,
-        boolean stopsAtEnd) {
+        boolean stopsAtEnd,
+        boolean trustsOffsets) {
     /** The settings on which the delivery guarantee depends. */
     private static final Map<String, String> FIXED_PROPERTIES = Map.of(
             ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, "false",

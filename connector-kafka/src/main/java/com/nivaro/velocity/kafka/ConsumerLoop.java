@@ -2,13 +2,13 @@ package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.IngestCounts;
+import com.nivaro.velocity.ingest.RetryPolicy;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.CommitFailedException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -18,8 +18,6 @@ import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.RebalanceInProgressException;
-import org.apache.kafka.common.errors.RetriableException;
 
 /**
  * Moves records from a consumer to an {@link AppendPipeline}, and commits an offset only when every earlier record is
@@ -28,8 +26,6 @@ import org.apache.kafka.common.errors.RetriableException;
 final class ConsumerLoop implements ConsumerRebalanceListener {
     private static final Duration BUSY_POLL_TIMEOUT = Duration.ofMillis(2);
     private static final Duration IDLE_POLL_TIMEOUT = Duration.ofMillis(100);
-    private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
-    private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
 
     private final Consumer<byte[], byte[]> consumer;
     private final DeadLetterWriter deadLetters;
@@ -39,7 +35,9 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     private final ConnectorLog log;
     private final AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline;
     private final OffsetTracker offsets = new OffsetTracker();
-    private long nextCommitNanos = System.nanoTime();
+    private final GroupProgress progress;
+    private final RetryPolicy retries;
+    private final OffsetCommitter committer;
     private boolean isClosing;
     private volatile ConnectorStatus status = new ConnectorStatus(new IngestCounts(0, 0, 0, 0), 0, 0, Set.of());
 
@@ -49,6 +47,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
             DeadLetterWriter deadLetters,
             RecordMapping mapping,
             Destination destination,
+            GroupProgress progress,
             Duration drainTimeout,
             ConnectorLog log) {
         this.consumer = consumer;
@@ -57,13 +56,17 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         this.log = log;
         rejections = new RejectionLog(log);
         pipeline = new AppendPipeline<>(destination::appendEvent, this::rejectRecord, log::writeLine);
-        converter = new RecordConverter(mapping, destination, pipeline, log);
+        this.progress = progress;
+        retries = new RetryPolicy(log::writeLine);
+        converter = new RecordConverter(mapping, destination, pipeline, offsets, retries, log);
+        committer = new OffsetCommitter(consumer, destination, progress, this::getCompletedOffsets, retries, log);
     }
 
     /** Keeps polling while the pipeline is full, with every partition paused, so that an outage causes no rebalance. */
     void pollRecords() {
         pipeline.processOutcomes();
-        converter.convertBatches();
+        rewindPartitions(committer.commitInBackground());
+        convertBatches();
         rejections.endIntervalIfDue();
         if (isFull()) {
             consumer.pause(consumer.assignment());
@@ -71,22 +74,20 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
             consumer.resume(consumer.paused());
         }
         ConsumerRecords<byte[], byte[]> records = pollConsumer();
+        progress.recordPoll(records);
         converter.addBatch(records);
-        converter.convertBatches();
-        offsets.addBatch(records.count(), records.nextOffsets());
-        if (System.nanoTime() - nextCommitNanos >= 0) {
-            commitInBackground();
-        }
+        convertBatches();
         status = new ConnectorStatus(
                 pipeline.getCounts(),
                 getPendingCount(),
-                pipeline.getRetryCount() + converter.getRetryCount(),
+                pipeline.getRetryCount() + retries.getFailureCount(),
                 status.assignment());
     }
 
     /** Returns whether every record of the assigned partitions has a definite outcome. */
     boolean isAtEnd() {
         return getPendingCount() == 0
+                && progress.isChecked()
                 && !status.assignment().isEmpty()
                 && status.assignment().stream()
                         .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
@@ -100,14 +101,11 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     IngestCounts drainAndCommit() {
         long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
         do {
-            converter.convertBatches();
+            convertBatches();
             pipeline.waitForOutcomes();
-        } while (getPendingCount() > 0 && System.nanoTime() - deadlineNanos < 0);
-        try {
-            consumer.commitSync(prepareCommit(), COMMIT_TIMEOUT);
-        } catch (CommitFailedException | RebalanceInProgressException | RetriableException exception) {
-            logCommitFailure(exception);
-        }
+        } while ((progress.isChecked() ? getPendingCount() : pipeline.getPendingCount()) > 0
+                && System.nanoTime() - deadlineNanos < 0);
+        rewindPartitions(committer.commitNow());
         return pipeline.getCounts();
     }
 
@@ -120,6 +118,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
+        committer.addPartitions(partitions);
         if (isFull()) {
             consumer.pause(partitions);
         }
@@ -143,7 +142,8 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     // Appends still in flight continue: each is applied once, whichever consumer's attempt arrives first.
     @Override
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
-        offsets.removePartitions(partitions);
+        converter.removePartitions(partitions);
+        progress.removePartitions(partitions);
         Set<TopicPartition> remaining = new HashSet<>(status.assignment());
         remaining.removeAll(partitions);
         status = new ConnectorStatus(status.counts(), status.pendingCount(), status.retryCount(), remaining);
@@ -164,7 +164,8 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
 
     private ConsumerRecords<byte[], byte[]> pollConsumer() {
         try {
-            return consumer.poll(getPendingCount() > 0 ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
+            return consumer.poll(
+                    getPendingCount() > 0 || !progress.isChecked() ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
         } catch (NoOffsetForPartitionException newGroup) {
             consumer.seekToBeginning(newGroup.partitions());
         } catch (OffsetOutOfRangeException missing) {
@@ -179,25 +180,24 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         return ConsumerRecords.empty();
     }
 
-    private void commitInBackground() {
-        Map<TopicPartition, OffsetAndMetadata> committableOffsets = prepareCommit();
-        nextCommitNanos = System.nanoTime() + COMMIT_INTERVAL.toNanos();
-        if (!committableOffsets.isEmpty()) {
-            consumer.commitAsync(committableOffsets, (_, exception) -> {
-                if (exception != null) {
-                    logCommitFailure(exception);
-                }
-            });
+    private void convertBatches() {
+        if (progress.isChecked()) {
+            converter.convertBatches();
         }
     }
 
-    private Map<TopicPartition, OffsetAndMetadata> prepareCommit() {
-        deadLetters.waitUntilDurable();
-        return offsets.getCommittableOffsets(pipeline.getCounts().getTotalCount());
+    private void rewindPartitions(Map<TopicPartition, Long> rewindOffsets) {
+        if (!rewindOffsets.isEmpty()) {
+            log.writeLine(
+                    "the cluster was restored from a backup, has accepted data loss or is another cluster; reading again from the offsets %s"
+                            .formatted(rewindOffsets));
+            converter.removePartitions(rewindOffsets.keySet());
+            rewindOffsets.forEach(consumer::seek);
+        }
     }
 
-    private void logCommitFailure(Exception exception) {
-        log.writeLine(
-                "an offset commit failed, so records may be delivered again as duplicates: " + exception.getMessage());
+    private Map<TopicPartition, OffsetAndMetadata> getCompletedOffsets() {
+        deadLetters.waitUntilDurable();
+        return offsets.getCommittableOffsets(pipeline.getCounts().getTotalCount());
     }
 }

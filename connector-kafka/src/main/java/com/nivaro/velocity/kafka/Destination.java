@@ -2,19 +2,27 @@ package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** What the consumer loop needs from the cluster. */
 interface Destination {
     CompletableFuture<AppendResult> appendEvent(Event event);
 
-    /** Returns a schema that is at least as new as the one that the cluster had at the time of this call. */
+    /** See {@link VelocityClient#refreshSchemaAsync}. */
     CompletableFuture<SchemaDescriptor> refreshSchema();
 
+    /** See {@link VelocityClient#markHistoryAsync}. */
+    CompletableFuture<Lineage> markHistory();
+
     /** One stream of a cluster. */
-    record Stream(VelocityClient client, String name) implements Destination {
+    record ClusterStream(VelocityClient client, String name) implements Destination {
+        /** Short, because the request to a silent node stays in flight for this long after each poll. */
+        private static final Duration SCHEMA_TIMEOUT = Duration.ofSeconds(1);
+
         @Override
         public CompletableFuture<AppendResult> appendEvent(Event event) {
             return client.appendAsync(name, event);
@@ -22,7 +30,12 @@ interface Destination {
 
         @Override
         public CompletableFuture<SchemaDescriptor> refreshSchema() {
-            return CompletableFuture.completedFuture(client.getSchema());
+            return client.refreshSchemaAsync(SCHEMA_TIMEOUT);
+        }
+
+        @Override
+        public CompletableFuture<Lineage> markHistory() {
+            return client.markHistoryAsync();
         }
     }
 }

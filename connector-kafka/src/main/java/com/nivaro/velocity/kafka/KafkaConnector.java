@@ -29,7 +29,8 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
             Admin admin = Admin.create(options.createClientConfig());
             try {
                 requireTopics(admin);
-                return consumeRecords(admin, new Destination.Stream(client, mapping.getStreamName()), isStopRequested);
+                return consumeRecords(
+                        admin, new Destination.ClusterStream(client, mapping.getStreamName()), isStopRequested);
             } finally {
                 admin.close(Duration.ZERO);
             }
@@ -47,6 +48,7 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
                     new DeadLetterWriter(producer, options.deadLetterTopic()),
                     mapping,
                     destination,
+                    new GroupProgress(options.trustsOffsets()),
                     DRAIN_TIMEOUT,
                     log);
             InetSocketAddress metricsAddress = options.metricsAddress();
@@ -54,10 +56,17 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
                     ? null
                     : new ConnectorMetrics(admin, options.groupId(), loop::getStatus).startServer(metricsAddress)) {
                 consumer.subscribe(options.topics(), loop);
-                while (!isStopRequested.getAsBoolean() && !(options.stopsAtEnd() && loop.isAtEnd())) {
-                    loop.pollRecords();
-                }
-                return loop.drainAndCommit();
+                BooleanSupplier isDone =
+                        () -> isStopRequested.getAsBoolean() || (options.stopsAtEnd() && loop.isAtEnd());
+                IngestCounts counts;
+                // The last commit can find that records were lost, and so move away from the end.
+                do {
+                    while (!isDone.getAsBoolean()) {
+                        loop.pollRecords();
+                    }
+                    counts = loop.drainAndCommit();
+                } while (!isDone.getAsBoolean());
+                return counts;
             } finally {
                 loop.prepareClose();
             }

@@ -27,7 +27,7 @@ final class OffsetTracker {
         }
     }
 
-    /** Returns the offset of every owned partition that has one, so that a commit also repairs an earlier failed one. */
+    /** Returns the offset of every owned partition that has one. */
     Map<TopicPartition, OffsetAndMetadata> getCommittableOffsets(long completedCount) {
         while (!pendingBatches.isEmpty() && pendingBatches.getFirst().endCount() <= completedCount) {
             completedOffsets.putAll(pendingBatches.remove().nextOffsets());

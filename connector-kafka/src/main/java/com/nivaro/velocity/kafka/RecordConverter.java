@@ -1,15 +1,19 @@
 package com.nivaro.velocity.kafka;
 
 import com.nivaro.velocity.ingest.AppendPipeline;
+import com.nivaro.velocity.ingest.RetryPolicy;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 
 /**
  * Holds each polled batch until the cluster has confirmed its schema, and then converts it. A record that was produced
@@ -18,16 +22,14 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 final class RecordConverter {
     private static final int MAX_BATCH_COUNT = 4;
     private static final int SOURCE_CHECK_RECORD_COUNT = 1_000;
-    private static final long FAILURE_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     private final Destination destination;
     private final AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline;
+    private final OffsetTracker offsets;
+    private final RetryPolicy retries;
     private final ConnectorLog log;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
     private RecordMapping mapping;
-    private int pendingCount;
-    private long retryCount;
-    private long nextFailureLogNanos = System.nanoTime();
 
     /** Since the mapping was created. */
     private long convertedCount;
@@ -40,46 +42,64 @@ final class RecordConverter {
             RecordMapping mapping,
             Destination destination,
             AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline,
+            OffsetTracker offsets,
+            RetryPolicy retries,
             ConnectorLog log) {
         this.mapping = mapping;
         this.destination = destination;
         this.pipeline = pipeline;
+        this.offsets = offsets;
+        this.retries = retries;
         this.log = log;
     }
 
     boolean isFull() {
-        return batches.size() >= MAX_BATCH_COUNT;
+        return batches.size() >= MAX_BATCH_COUNT
+                || getPendingCount() + pipeline.getPendingCount() >= AppendPipeline.MAX_PENDING_COUNT;
     }
 
     int getPendingCount() {
-        return pendingCount;
+        return batches.stream().mapToInt(batch -> batch.records().count()).sum();
     }
 
-    long getRetryCount() {
-        return retryCount;
-    }
-
+    /** A batch without records can still advance the offsets, past aborted records and transaction markers. */
     void addBatch(ConsumerRecords<byte[], byte[]> records) {
-        if (!records.isEmpty()) {
+        if (!records.isEmpty() || !records.nextOffsets().isEmpty()) {
             batches.add(new Batch(records, destination.refreshSchema()));
-            pendingCount += records.count();
+        }
+    }
+
+    /** Forgets the records and offsets of partitions that another consumer now owns, or that are read again. */
+    void removePartitions(Collection<TopicPartition> partitions) {
+        offsets.removePartitions(partitions);
+        for (int count = batches.size(); count > 0; count--) {
+            Batch batch = batches.remove();
+            Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = batch.records().partitions().stream()
+                    .filter(partition -> !partitions.contains(partition))
+                    .collect(Collectors.toMap(partition -> partition, batch.records()::records));
+            Map<TopicPartition, OffsetAndMetadata> nextOffsets =
+                    new HashMap<>(batch.records().nextOffsets());
+            nextOffsets.keySet().removeAll(partitions);
+            batches.add(new Batch(new ConsumerRecords<>(records, nextOffsets), batch.schema()));
         }
     }
 
     /** Passes the confirmed batches to the pipeline, in order. Never blocks. */
     void convertBatches() {
         while (!batches.isEmpty() && batches.getFirst().schema().isDone() && !pipeline.isFull()) {
-            Batch batch = batches.remove();
-            if (batch.schema().isCompletedExceptionally()) {
-                handleFailure(batch.schema().exceptionNow());
-                batches.addFirst(new Batch(batch.records(), destination.refreshSchema()));
+            if (batches.getFirst().schema().isCompletedExceptionally()) {
+                if (retries.isRetryDue()) {
+                    retries.recordFailure(batches.getFirst().schema().exceptionNow());
+                    batches.addFirst(new Batch(batches.remove().records(), destination.refreshSchema()));
+                }
                 return;
             }
+            Batch batch = batches.remove();
             followSchema(batch.schema().resultNow());
             for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
                 pipeline.addInput(record, DeadLetterWriter.getByteCount(record), () -> mapping.createEvent(record));
             }
-            pendingCount -= batch.records().count();
+            offsets.addBatch(batch.records().count(), batch.records().nextOffsets());
             convertedCount += batch.records().count();
             if (convertedCount >= SOURCE_CHECK_RECORD_COUNT) {
                 logUnseenSources();
@@ -105,17 +125,6 @@ final class RecordConverter {
             mapping = newest;
             convertedCount = 0;
             log.writeLine(mapping.describeSchema());
-        }
-    }
-
-    private void handleFailure(Throwable failure) {
-        if (!(failure instanceof VelocityException refusal && refusal.isRetryable())) {
-            throw new CompletionException(failure);
-        }
-        retryCount++;
-        if (System.nanoTime() - nextFailureLogNanos >= 0) {
-            nextFailureLogNanos = System.nanoTime() + FAILURE_LOG_INTERVAL_NANOS;
-            log.writeLine("retrying after %s: %s".formatted(refusal.getCode().getExternalName(), refusal.getMessage()));
         }
     }
 }

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.FakeHistory;
+import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -28,6 +31,8 @@ import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConsumerLoopTest {
     private static final TopicPartition PARTITION = new TopicPartition("charges", 0);
@@ -36,11 +41,19 @@ final class ConsumerLoopTest {
     private static final EventFormat FORMAT = RecordMappingTest.createFormat();
 
     private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+    private final FakeHistory history = new FakeHistory();
     private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest") {
         @Override
         public synchronized void commitAsync(
                 Map<TopicPartition, OffsetAndMetadata> offsets, OffsetCommitCallback callback) {
             offsets.forEach((partition, offset) -> committedOffsets.put(partition, offset.offset()));
+            commits.putAll(offsets);
+        }
+
+        @Override
+        public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+            return commits;
         }
     };
     private final MockProducer<byte[], byte[]> producer =
@@ -64,7 +77,13 @@ final class ConsumerLoopTest {
                 public CompletableFuture<SchemaDescriptor> refreshSchema() {
                     return schema;
                 }
+
+                @Override
+                public CompletableFuture<Lineage> markHistory() {
+                    return CompletableFuture.completedFuture(history.markHistory());
+                }
             },
+            new GroupProgress(false),
             Duration.ZERO,
             logLines::add);
     private long nextOffset;
@@ -138,7 +157,7 @@ final class ConsumerLoopTest {
         pollRecord("{\"id\": 1, \"card\": 2, \"fee\": \"high\"}");
         loop.drainAndCommit();
         assertThat(appends).isEmpty();
-        assertThat(committedOffsets).isEmpty();
+        assertThat(committedOffsets).doesNotContainEntry(PARTITION, 1L);
         schema.complete(RecordMappingTest.createSchema(
                 2, new SchemaDescriptor.Field("fee", SchemaDescriptor.FieldType.INT, false, false)));
         loop.pollRecords();
@@ -166,13 +185,78 @@ final class ConsumerLoopTest {
     }
 
     @Test
+    void resumesAtTheLastOffsetThatARestoredClusterHolds() {
+        commitRecord();
+        long backupOffset = history.getOffset();
+        commitRecord();
+        commitRecord();
+        consumer.rebalance(List.of());
+        history.forkHistory(backupOffset);
+        consumer.rebalance(List.of(PARTITION));
+        loop.pollRecords();
+        assertThat(consumer.position(PARTITION)).isOne();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+        assertThat(logLines.getLast()).contains("restored", "{charges-0=1}");
+    }
+
+    @Test
+    void neverCommitsAnAcknowledgementFromBeforeADataLoss() {
+        commitRecord();
+        pollRecord(VALID);
+        appends.getLast().complete(APPLIED);
+        history.forkHistory(history.getOffset());
+        loop.drainAndCommit();
+        assertThat(consumer.position(PARTITION)).isOne();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void stopsAtAnOffsetWithoutAMarkOnlyIfTheClusterHasLostWrites() {
+        OffsetAndMetadata unmarked = new OffsetAndMetadata(7);
+        assertThat(checkOffset(unmarked, false).offset()).isEqualTo(7);
+        OffsetAndMetadata adopted = checkOffset(unmarked, false);
+        history.forkHistory(0);
+        assertThatThrownBy(() -> checkOffset(unmarked, false)).hasMessageContaining("--trust-offsets");
+        assertThatThrownBy(() -> checkOffset(adopted, true)).hasMessageContaining("--reset-offsets");
+        assertThat(checkOffset(checkOffset(unmarked, true), false).offset()).isEqualTo(7);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {3, 100, 5_000, 19_999})
+    void repeatsRecordsInProportionToThoseThatWereLost(long lostCount) {
+        ResumePoints points = new ResumePoints();
+        points.addPoint(0, ResumePoints.START_MARK);
+        while (history.getOffset() < 20_000) {
+            String mark = history.markHistory().getMark();
+            points.addPoint(history.getOffset(), mark);
+        }
+        history.forkHistory(20_000 - lostCount);
+        assertThat(checkOffset(points.createCommit(), false).offset())
+                .isBetween(Math.max(0, 20_000 - 5 * lostCount), 20_000 - lostCount);
+    }
+
+    @Test
     void refusesSettingsThatBreakTheGuarantee() {
         Map<String, String> properties =
                 Map.of("bootstrap.servers", "broker:9092", "isolation.level", "read_uncommitted");
-        assertThatThrownBy(() -> new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false))
+        assertThatThrownBy(
+                        () -> new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false, false))
                 .hasMessageContaining("isolation.level must be read_committed");
         assertThatThrownBy(() -> new RecordMapping(FORMAT, Map.of("id", "offset")))
                 .hasMessageContaining("--map id=offset");
+    }
+
+    private OffsetAndMetadata checkOffset(OffsetAndMetadata committed, boolean trustsOffsets) {
+        GroupProgress progress = new GroupProgress(trustsOffsets);
+        progress.addPartition(PARTITION, committed);
+        progress.applyHistory(history.markHistory(), Map.of());
+        return progress.createCommit().get(PARTITION);
+    }
+
+    private void commitRecord() {
+        pollRecord(VALID);
+        appends.getLast().complete(APPLIED);
+        loop.drainAndCommit();
     }
 
     private void pollRecord(String value) {

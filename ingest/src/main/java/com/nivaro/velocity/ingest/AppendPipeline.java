@@ -27,8 +27,6 @@ public final class AppendPipeline<T> {
 
     private static final long MAX_PENDING_BYTES = 64L << 20;
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-    private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-    private static final long RETRY_LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
     /** How the client and the nodes refuse the decision that every input shares, or its parameters, which none has. */
     private static final Pattern DECISION_MISMATCH =
@@ -36,7 +34,7 @@ public final class AppendPipeline<T> {
 
     private final Function<Event, CompletableFuture<AppendResult>> appender;
     private final BiConsumer<T, VelocityException> rejectionHandler;
-    private final Consumer<String> log;
+    private final RetryPolicy retries;
     private final ArrayDeque<PendingAppend<T>> window = new ArrayDeque<>();
     private long pendingBytes;
     private long appliedCount;
@@ -44,8 +42,6 @@ public final class AppendPipeline<T> {
     private long declinedCount;
     private long rejectedCount;
     private long retryCount;
-    private long nextRetryNanos = System.nanoTime();
-    private long nextRetryLogNanos = nextRetryNanos;
 
     private static final class PendingAppend<T> {
         final T source;
@@ -68,7 +64,7 @@ public final class AppendPipeline<T> {
             Consumer<String> log) {
         this.appender = appender;
         this.rejectionHandler = rejectionHandler;
-        this.log = log;
+        retries = new RetryPolicy(log);
     }
 
     /** Returns whether the caller must stop reading input. It may still add the batch that it has read. */
@@ -163,16 +159,10 @@ public final class AppendPipeline<T> {
     }
 
     private void retryFailedAppends(VelocityException firstFailure) {
-        long nowNanos = System.nanoTime();
-        if (nowNanos - nextRetryNanos < 0) {
+        if (!retries.isRetryDue()) {
             return;
         }
-        nextRetryNanos = nowNanos + RETRY_INTERVAL_NANOS;
-        if (nowNanos - nextRetryLogNanos >= 0) {
-            nextRetryLogNanos = nowNanos + RETRY_LOG_INTERVAL_NANOS;
-            log.accept("retrying after %s: %s"
-                    .formatted(firstFailure.getCode().getExternalName(), firstFailure.getMessage()));
-        }
+        retries.recordFailure(firstFailure);
         for (PendingAppend<T> append : window) {
             VelocityException failure = findFailure(append);
             if (failure != null && failure.isRetryable() && append.event != null) {

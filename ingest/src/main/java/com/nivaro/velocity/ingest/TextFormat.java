@@ -98,7 +98,12 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
         if (first == '\'' && SPREADSHEET_TEXT_MARKER.matcher(text).matches()) {
             return "starts with the apostrophe that marks text in a spreadsheet; remove it";
         }
-        return isKey && text.indexOf(0) >= 0 ? "contains a NUL character; check the encoding" : null;
+        if (isKey && first > '9' && Character.isDigit(first) && text.chars().allMatch(Character::isDigit)) {
+            return "is a number in digits other than 0 to 9; convert them";
+        }
+        return isKey && (text.indexOf(0) >= 0 || text.indexOf(0x1b) >= 0)
+                ? "contains a NUL character or a terminal's escape sequence; check its encoding and its source"
+                : null;
     }
 
     private static boolean resemblesNull(String text) {

@@ -81,6 +81,11 @@ final class ConnectKafkaCommand implements Callable<Integer> {
     @Option(names = "--stop-at-end", description = "Exit when the assigned partitions have no further record.")
     private boolean stopsAtEnd;
 
+    @Option(
+            names = "--trust-offsets",
+            description = "After a restore or data loss, resume at offsets that were reset, or committed by 0.1.0.")
+    private boolean trustsOffsets;
+
     @Option(names = "--timeout", paramLabel = "DURATION", description = "Of one attempt of an append (default: 10s).")
     private Duration timeout = Duration.ofSeconds(10);
 
@@ -145,6 +150,7 @@ final class ConnectKafkaCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(groupId, clientProperties.getOrDefault("group.id", "velocity-" + stream)),
                 deadLetterTopic,
                 metricsAddress == null ? null : VelocityClientBuilder.parseAddress(metricsAddress),
-                stopsAtEnd);
+                stopsAtEnd,
+                trustsOffsets);
     }
 }

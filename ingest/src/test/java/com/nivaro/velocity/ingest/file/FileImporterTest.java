@@ -90,6 +90,7 @@ final class FileImporterTest implements FileImporter.Listener {
     @CsvSource({
         "4000.0, floating-point",
         "4.0E15, floating-point",
+        "４０００, digits",
         "None, --null-values",
         "N/A, --null-values",
         "'''4000', apostrophe"
