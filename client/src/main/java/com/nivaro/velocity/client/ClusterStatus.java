@@ -41,7 +41,18 @@ public record ClusterStatus(
      * @param epoch the highest that a reachable replica reports
      * @param replicas the reachable replicas
      */
-    public record Partition(int partition, int ownerNodeId, long epoch, List<Replica> replicas) {}
+    public record Partition(int partition, int ownerNodeId, long epoch, List<Replica> replicas) {
+        private static final long MAX_STALENESS_MILLIS = 1000;
+
+        /** Returns whether the replica on {@code nodeId} has no problem, and was proven current within the last second. */
+        public boolean canRelyOnReplica(int nodeId) {
+            return replicas.stream()
+                    .anyMatch(replica -> replica.nodeId() == nodeId
+                            && replica.problem().isEmpty()
+                            && replica.stalenessMillis() >= 0
+                            && replica.stalenessMillis() <= MAX_STALENESS_MILLIS);
+        }
+    }
 
     /** One replica. {@link ShardStatus.Replica} describes the components. */
     public record Replica(int nodeId, String role, long epoch, long offset, long stalenessMillis, String problem) {
@@ -56,6 +67,7 @@ public record ClusterStatus(
     /** A replica on its way to another node of its zone. */
     public record Move(int partition, int fromNodeId, int toNodeId) {}
 
+    /** Returns whether nothing needs attention. Any one zone can then stop without an outage. */
     public boolean isHealthy() {
         return problems.isEmpty();
     }

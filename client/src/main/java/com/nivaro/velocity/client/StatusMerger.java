@@ -77,6 +77,9 @@ final class StatusMerger {
         if (!unowned.isEmpty()) {
             problems.add("partitions %s have no reachable owner".formatted(unowned));
         }
+        if (problems.isEmpty()) {
+            nodes.forEach(this::addReadinessProblem);
+        }
         return new ClusterStatus(
                 cluster.getClusterId(),
                 cluster.getSchema().version(),
@@ -90,6 +93,20 @@ final class StatusMerger {
                         .max()
                         .orElse(0),
                 List.copyOf(problems));
+    }
+
+    /** Names what would turn the stop of another zone into an outage. Any other problem can cause these too. */
+    private void addReadinessProblem(ClusterStatus.Node node) {
+        List<String> laggingGroups = layout.streamGroups()
+                .filter(group -> layout.hasReplica(group, node.id())
+                        && !describePartition(group).canRelyOnReplica(node.id()))
+                .mapToObj(group -> group == ClusterLayout.METADATA_PARTITION ? "metadata" : String.valueOf(group))
+                .toList();
+        if (!laggingGroups.isEmpty()) {
+            problems.add("node %s, partitions %s: the replica is not current yet".formatted(node.id(), laggingGroups));
+        } else if (node.counters().getOrDefault("is_unready", 0L) > 0) {
+            problems.add("node %s is not ready yet".formatted(node.id()));
+        }
     }
 
     /** A replica that calls itself the owner in an earlier epoch than another's has been deposed. */

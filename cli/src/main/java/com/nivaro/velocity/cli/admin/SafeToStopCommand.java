@@ -23,8 +23,6 @@ import tools.jackson.databind.node.ObjectNode;
         description =
                 "Exit with 0 if every partition keeps current replicas in two zones without these nodes, else with 1.")
 final class SafeToStopCommand extends ClientCommand {
-    private static final long MAX_STALENESS_MILLIS = 1000;
-
     @Parameters(paramLabel = "NODE_ID", arity = "1..*")
     private List<Integer> nodeIds = List.of();
 
@@ -39,7 +37,7 @@ final class SafeToStopCommand extends ClientCommand {
                     : status.partitions().get(partition);
             // During a move either end can be the zone's voter, so the zone counts only if both are current.
             List<NodeAddress> missing = holders.stream()
-                    .filter(node -> nodeIds.contains(node.id()) || !isCurrent(group, node.id()))
+                    .filter(node -> nodeIds.contains(node.id()) || !group.canRelyOnReplica(node.id()))
                     .toList();
             if (holders.stream().anyMatch(node -> nodeIds.contains(node.id()))
                     && missing.stream().map(NodeAddress::zone).distinct().count() > 1) {
@@ -69,13 +67,5 @@ final class SafeToStopCommand extends ClientCommand {
                                 .map(reason -> "not safe: " + reason + "\n")
                                 .collect(Collectors.joining()),
                         ExitCode.SOFTWARE);
-    }
-
-    private static boolean isCurrent(ClusterStatus.Partition group, int nodeId) {
-        return group.replicas().stream()
-                .anyMatch(replica -> replica.nodeId() == nodeId
-                        && replica.problem().isEmpty()
-                        && replica.stalenessMillis() >= 0
-                        && replica.stalenessMillis() <= MAX_STALENESS_MILLIS);
     }
 }

@@ -2,15 +2,19 @@ package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.testkit.os.Directories;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The suite's operator client, which no cut affects. Not thread-safe. */
 final class ClusterProbe implements AutoCloseable {
@@ -23,6 +27,7 @@ final class ClusterProbe implements AutoCloseable {
 
     private static final Duration EVEN_OWNERSHIP_TIMEOUT = Duration.ofMinutes(2);
     private static final Duration OWNERSHIP_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration OPERATOR_DELAY = Duration.ofSeconds(3);
     private static final long MAX_STALENESS_MILLIS = 1000;
     private static final Set<String> VERIFIED_ROLES = Set.of("owner", "follower");
 
@@ -45,6 +50,47 @@ final class ClusterProbe implements AutoCloseable {
                     .formatted(timeout.toSeconds(), String.join("; ", findProblems(lastStatus))));
         }
         measureDisk();
+    }
+
+    /** Waits until every replica outside {@code zone} is current. Throws {@link IllegalStateException} on a timeout. */
+    void waitUntilServingWithoutZone(String zone) {
+        Predicate<ClusterStatus.Partition> isServing =
+                group -> client.getLayout().getReplicas(group.partition()).stream()
+                        .allMatch(node -> node.zone().equals(zone) || group.canRelyOnReplica(node.id()));
+        if (!waitForStatus(getRecoveryTimeout(), status -> streamGroups(status).allMatch(isServing))) {
+            throw new IllegalStateException(
+                    "the cluster does not serve without zone %s: %s".formatted(zone, lastStatus.problems()));
+        }
+    }
+
+    /** Returns true once the status keeps asking to accept data loss, and false if the cluster recovers by itself. */
+    boolean waitUntilOperatorIsNeeded() {
+        Predicate<ClusterStatus> isRecovered = status -> findProblems(status).isEmpty();
+        if (!waitForStatus(
+                getRecoveryTimeout(),
+                isRecovered.or(status -> findWaitingNodeId(status).isPresent()))) {
+            throw new IllegalStateException("the status does not ask for the operator: " + lastStatus.problems());
+        }
+        return !waitForStatus(OPERATOR_DELAY, isRecovered);
+    }
+
+    /** Accepts data loss on one node at a time, for as long as the status asks for it. */
+    void acceptDataLossUntilRecovered() {
+        for (OptionalInt nodeId = findWaitingNodeId(lastStatus);
+                nodeId.isPresent();
+                nodeId = waitUntilOperatorIsNeeded() ? findWaitingNodeId(lastStatus) : OptionalInt.empty()) {
+            client.acceptDataLoss(nodeId.orElseThrow());
+        }
+        waitUntilRecovered();
+    }
+
+    /** Returns the two other nodes of one partition of {@code nodeId}. */
+    List<Integer> listPeerIds(int nodeId) {
+        ClusterLayout layout = client.getLayout();
+        return layout.getReplicas(layout.getPartitions(nodeId, 0, 1).getFirst()).stream()
+                .map(NodeAddress::id)
+                .filter(peerId -> peerId != nodeId)
+                .toList();
     }
 
     /** Waits until every partition is with its preferred owner. Throws {@link IllegalStateException} on a timeout. */
@@ -120,6 +166,18 @@ final class ClusterProbe implements AutoCloseable {
             lastStatus = client.getStatus();
             return condition.test(lastStatus);
         });
+    }
+
+    private static Stream<ClusterStatus.Partition> streamGroups(ClusterStatus status) {
+        return Stream.concat(status.partitions().stream(), Stream.of(status.metadataGroup()));
+    }
+
+    private static OptionalInt findWaitingNodeId(ClusterStatus status) {
+        return streamGroups(status)
+                .flatMap(group -> group.replicas().stream())
+                .filter(replica -> replica.problem().contains("acknowledged writes may be lost"))
+                .mapToInt(ClusterStatus.Replica::nodeId)
+                .findFirst();
     }
 
     private static List<String> findProblems(ClusterStatus status) {

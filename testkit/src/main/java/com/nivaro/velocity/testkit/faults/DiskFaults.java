@@ -29,7 +29,8 @@ final class DiskFaults {
         return Injection.createHit("data directory deleted" + marker);
     }
 
-    static Injection restoreOldDisk(FaultTarget target, boolean deletesMarker) throws IOException {
+    /** Returns a copy of the running node's data directory. */
+    static Path createSnapshot(FaultTarget target) throws IOException {
         Path snapshotDirectory = target.getDataDirectory().resolveSibling("snapshot");
         target.getCluster().pauseNode(target.getNodeId());
         try {
@@ -37,6 +38,11 @@ final class DiskFaults {
         } finally {
             target.getCluster().resumeNode(target.getNodeId());
         }
+        return snapshotDirectory;
+    }
+
+    static Injection restoreOldDisk(FaultTarget target, boolean deletesMarker) throws IOException {
+        Path snapshotDirectory = createSnapshot(target);
         // The node must vote and acknowledge writes that the snapshot lacks.
         target.probe().waitUntilRecovered();
         String age = target.holdFault();

@@ -11,6 +11,7 @@ public enum FaultKind {
     RESTART,
     PAUSE,
     REBOOT,
+    CLEAN_REBOOT_DURING_OUTAGE,
     KILL_ALL,
     KILL_DURING_CHECKPOINT,
     KILL_DURING_TRANSFER,
@@ -21,6 +22,8 @@ public enum FaultKind {
     WIPED_DISK,
     OLD_DISK,
     OLD_DISK_REBOOT,
+    OLD_AND_EMPTY_DISK,
+    EMPTY_REPLICA_SET,
     WAL_BIT_FLIP,
     STATE_BIT_FLIP,
     TORN_TAIL,
@@ -52,6 +55,10 @@ public enum FaultKind {
         return EnumSet.range(ZONE_CUT, FOLLOWER_LAG).contains(this);
     }
 
+    boolean losesWrites() {
+        return this == OLD_AND_EMPTY_DISK || this == EMPTY_REPLICA_SET;
+    }
+
     /** Injects the fault and ends it. The cluster may not have recovered yet. */
     Injection injectFault(FaultTarget target) throws IOException {
         return switch (this) {
@@ -59,6 +66,7 @@ public enum FaultKind {
             case RESTART -> ProcessFaults.restartNode(target);
             case PAUSE -> ProcessFaults.pauseNode(target);
             case REBOOT -> ProcessFaults.rebootNode(target);
+            case CLEAN_REBOOT_DURING_OUTAGE -> ProcessFaults.rebootCleanlyDuringOutage(target);
             case KILL_ALL -> ProcessFaults.killAllNodes(target);
             case KILL_DURING_CHECKPOINT -> CheckpointFaults.killDuringCheckpoint(target);
             case KILL_DURING_TRANSFER -> CheckpointFaults.killDuringTransfer(target);
@@ -69,6 +77,8 @@ public enum FaultKind {
             case WIPED_DISK -> DiskFaults.wipeDisk(target);
             case OLD_DISK -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ false);
             case OLD_DISK_REBOOT -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ true);
+            case OLD_AND_EMPTY_DISK -> DataLossFaults.restoreOldBesideEmptyDisk(target);
+            case EMPTY_REPLICA_SET -> DataLossFaults.wipeReplicaSet(target);
             case WAL_BIT_FLIP -> WalFaults.flipBit(target);
             case STATE_BIT_FLIP -> DiskFaults.flipStateBits(target);
             case TORN_TAIL -> WalFaults.tearTail(target);

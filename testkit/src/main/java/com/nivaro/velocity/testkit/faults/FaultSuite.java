@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.faults;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.faults.FaultReport.Fault;
+import com.nivaro.velocity.testkit.load.LoadInterval;
 import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.load.Workload;
@@ -17,12 +18,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Injects one fault at a time under load, requires full recovery and even ownership after each, and checks the history. The faults come in
- * rounds, each a seeded permutation of the selected kinds.
+ * rounds, each a seeded permutation of the selected kinds. The {@link DataLossFaults} follow once, after the audit.
  */
 public final class FaultSuite {
     /** Lets delayed requests complete, so that they count for the fault that delayed them. */
@@ -75,10 +77,10 @@ public final class FaultSuite {
         List<FaultKind> kinds = selectKinds(requestedKinds, cluster.getState().lab() != null);
         NodeSupervisor supervisor = new NodeSupervisor(cluster);
         PrintStream loadProgress = new PrintStream(OutputStream.nullOutputStream());
-        try (ClusterProbe probe = new ClusterProbe(supervisor);
-                LoadRun run = LoadRun.start(
-                        workload, cluster.createLoadOptions(loadProgress).withSenderCpus(senderCpus))) {
-            return new FaultSuite(supervisor, probe, workload, kinds, progress).runFaultsAndAudit(run);
+        Supplier<LoadRun> loadStarter = () ->
+                LoadRun.start(workload, cluster.createLoadOptions(loadProgress).withSenderCpus(senderCpus));
+        try (ClusterProbe probe = new ClusterProbe(supervisor)) {
+            return new FaultSuite(supervisor, probe, workload, kinds, progress).runFaultsAndAudit(loadStarter);
         }
     }
 
@@ -95,37 +97,71 @@ public final class FaultSuite {
                 : requestedKinds;
     }
 
-    private FaultReport runFaultsAndAudit(LoadRun run) throws InterruptedException, IOException {
-        run.awaitMeasurementStart();
+    private FaultReport runFaultsAndAudit(Supplier<LoadRun> loadStarter) throws InterruptedException, IOException {
         LoadReport load = null;
         try {
-            injectFaults(run);
-            load = run.awaitReport();
+            long startNanos;
+            try (LoadRun run = loadStarter.get()) {
+                run.awaitMeasurementStart();
+                startNanos = System.nanoTime();
+                injectFaults(run, startNanos);
+                load = run.awaitReport();
+            }
             probe.waitUntilRecovered();
             probe.waitUntilOwnershipIsEven();
+            injectDataLosses(loadStarter, startNanos);
             return createReport(null, load);
         } catch (IllegalStateException failure) {
             return createReport(String.valueOf(failure.getMessage()), load);
         }
     }
 
-    private void injectFaults(LoadRun run) throws IOException {
-        long startNanos = System.nanoTime();
+    private void injectFaults(LoadRun run, long startNanos) throws IOException {
+        List<FaultKind> losslessKinds =
+                kinds.stream().filter(kind -> !kind.losesWrites()).toList();
         SplittableRandom random = new SplittableRandom(workload.seed());
         List<FaultKind> round = new ArrayList<>();
         probe.waitUntilRecovered();
         progress.println(FaultReport.TABLE_HEADER);
-        while (System.nanoTime() - startNanos < workload.duration().toNanos()) {
+        while (!losslessKinds.isEmpty()
+                && System.nanoTime() - startNanos < workload.duration().toNanos()) {
             if (round.isEmpty()) {
-                round.addAll(kinds);
+                round.addAll(losslessKinds);
                 Collections.shuffle(round, random);
             }
-            List<LocalNode> nodes = supervisor.getCluster().getNodes();
-            LocalNode node = nodes.get(random.nextInt(nodes.size()));
-            FaultTarget target = new FaultTarget(supervisor, probe, node, random.split());
+            FaultTarget target = chooseTarget(random);
             faults.add(runFault(round.removeFirst(), target, run, getSecondsSince(startNanos)));
             progress.println(faults.getLast().formatRow());
         }
+    }
+
+    private void injectDataLosses(Supplier<LoadRun> loadStarter, long startNanos)
+            throws IOException, InterruptedException {
+        SplittableRandom random = new SplittableRandom(workload.seed());
+        for (FaultKind kind : kinds.stream().filter(FaultKind::losesWrites).toList()) {
+            FaultTarget target = chooseTarget(random);
+            double startSecond = getSecondsSince(startNanos);
+            int ownedPartitionCount =
+                    probe.getOwnedPartitions(target.getNodeId()).size();
+            Injection injection = DataLossFaults.runFault(kind, target, loadStarter);
+            // The wait for the operator is deliberate, so neither it nor its effect on the traffic is reported.
+            faults.add(new Fault(
+                    startSecond,
+                    kind.getName(),
+                    target.getNodeId(),
+                    ownedPartitionCount,
+                    injection.description(),
+                    injection.isMissed(),
+                    0,
+                    0,
+                    new LoadInterval(0, 0, 0)));
+            progress.println(faults.getLast().formatRow());
+        }
+    }
+
+    private FaultTarget chooseTarget(SplittableRandom random) {
+        List<LocalNode> nodes = supervisor.getCluster().getNodes();
+        return new FaultTarget(supervisor, probe, nodes.get(random.nextInt(nodes.size())), random.split());
     }
 
     private Fault runFault(FaultKind kind, FaultTarget target, LoadRun run, double startSecond) throws IOException {

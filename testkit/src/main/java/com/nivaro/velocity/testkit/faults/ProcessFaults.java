@@ -22,6 +22,22 @@ final class ProcessFaults {
         return startAfterDowntime(target);
     }
 
+    static Injection rebootCleanlyDuringOutage(FaultTarget target) {
+        String zone = target.chooseElement(target.getCluster().getZones().stream()
+                .filter(other -> !other.equals(target.node().zone()))
+                .toList());
+        target.getCluster().getNodes().stream()
+                .filter(node -> node.zone().equals(zone))
+                .forEach(node -> target.supervisor().killNode(node.id()));
+        target.probe().waitUntilServingWithoutZone(zone);
+        target.supervisor().stopNode(target.getNodeId());
+        target.getCluster().deleteMarker(target.getNodeId());
+        target.supervisor().startNode(target.getNodeId());
+        target.probe().waitUntilServingWithoutZone(zone);
+        target.supervisor().startAllNodes();
+        return Injection.createHit("zone %s down".formatted(zone));
+    }
+
     static Injection pauseNode(FaultTarget target) {
         target.getCluster().pauseNode(target.getNodeId());
         try {
