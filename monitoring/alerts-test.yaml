@@ -32,6 +32,7 @@ tests:
       - {series: 'velocity_moves_running{instance="n1"}', values: 1x40 1x70}
       - {series: 'velocity_layout_version{instance="n1"}', values: 0+1x40 40+0x70}
       - {series: 'velocity_certificate_remaining_seconds{instance="n1"}', values: 2600000x40 2500000x70}
+      - {series: 'velocity_schema_defects{instance="n1"}', values: 0x40 1x70}
       - {series: 'velocity_peer_refused{instance="n1"}', values: 0x40 1x70}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
@@ -58,3 +59,4 @@ tests:
           - {labels: '{alertname="VelocityMoveStalled"}', value: 1}
           - {labels: '{alertname="VelocityCertificateExpiring"}', value: 1}
           - {labels: '{alertname="VelocityPeerRefused"}', value: 1}
+          - {labels: '{alertname="VelocitySchemaDefect"}', value: 1}

@@ -115,3 +115,8 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses a node's certificate, or a second process with a node's id."
+      - alert: VelocitySchemaDefect
+        expr: max(velocity_schema_defects) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The schema has a rule that tests a hash, or that YAML has changed. `velocity status` has the remedy."

@@ -80,6 +80,7 @@ final class StatusMerger {
         if (problems.isEmpty()) {
             nodes.forEach(this::addReadinessProblem);
         }
+        problems.addAll(SchemaProblems.listProblems(nodes));
         return new ClusterStatus(
                 cluster.getClusterId(),
                 cluster.getSchema().version(),

@@ -4,13 +4,13 @@ import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.server.backup.NodeRestore;
+import com.nivaro.velocity.server.config.ConfiguredSchema;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
@@ -146,7 +146,7 @@ public final class Node implements AutoCloseable {
         MetadataSnapshot snapshot =
                 new MetadataBootstrap(config, directory, fingerprint, tls, localServer).loadSnapshot();
         ClusterView view = new ClusterView(snapshot.state(), config);
-        logSchemaSource(view.getSchema());
+        ConfiguredSchema.logDifferences(view.getSchema(), config);
         long blockCacheBytes = Math.max(
                 Math.min(CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / 2),
                 config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
@@ -240,16 +240,6 @@ public final class Node implements AutoCloseable {
                 config.listenAddress(),
                 shards.size(),
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-    }
-
-    private void logSchemaSource(Schema stored) {
-        if (stored.getFingerprint() != config.schema().getFingerprint()) {
-            LOGGER.warn(
-                    "node {} uses version {} of the cluster's stored schema, not the different file in its configuration;"
-                            + " `velocity schema show` prints it, and `velocity schema apply` changes it",
-                    config.nodeId(),
-                    stored.getVersion());
-        }
     }
 
     private String getLocalServer(NodeAddress self, @Nullable NodeTls tls) {

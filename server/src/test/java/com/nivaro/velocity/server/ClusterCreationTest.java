@@ -80,6 +80,16 @@ final class ClusterCreationTest {
     }
 
     @Test
+    void refusesASchemaThatOnlyRelease010Accepted() throws Exception {
+        Path schemaFile = directory.resolve("schema.yaml");
+        Files.writeString(schemaFile, Files.readString(schemaFile).replace("streams:", "streams: !tag"));
+        startInBackground(NODE_IDS);
+        assertWaitsForInitialization();
+        assertThatThrownBy(() -> initializeCluster(1, TIMEOUT)).hasMessageContaining("as a tag");
+        assertWaitsForInitialization();
+    }
+
+    @Test
     void leavesLostDisksLostWhenRunByMistake() throws Exception {
         List<Future<?>> starts = startInBackground(NODE_IDS);
         initializeCluster(1, TIMEOUT);

@@ -46,6 +46,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
         Schema current = state.latest();
         Schema next = parseSuccessor(current, source, sourceName);
         boolean isNew = next.getFingerprint() != current.getFingerprint()
+                || (!current.isPending() && !current.getDefects().isEmpty())
                 || next.getHistory().entries().size()
                         != current.getHistory().entries().size()
                 || (allowsRefusals && current.isPending())

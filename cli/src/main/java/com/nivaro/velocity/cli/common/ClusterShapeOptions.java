@@ -57,6 +57,11 @@ public final class ClusterShapeOptions {
                 throw new UncheckedIOException(exception);
             }
         }
+        return getUncheckedSettings();
+    }
+
+    /** For a cluster that exists, whose schema file may have a mistake that release 0.1.0 accepted. */
+    public ClusterSettings getUncheckedSettings() {
         return new ClusterSettings(
                 nodeCount,
                 basePort,

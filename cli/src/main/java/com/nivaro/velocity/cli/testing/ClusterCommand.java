@@ -49,10 +49,10 @@ public final class ClusterCommand {
         if (zoneRoundTrip != null && !usesNamespaces) {
             throw new IllegalArgumentException("--zone-rtt needs --network-namespaces");
         }
-        ClusterSettings settings = shape.getSettings()
+        LocalCluster cluster = directory.openCluster();
+        ClusterSettings settings = (cluster.isCreated() ? shape.getUncheckedSettings() : shape.getSettings())
                 .withZoneRoundTrip(
                         usesNamespaces ? Objects.requireNonNullElse(zoneRoundTrip, DEFAULT_ZONE_ROUND_TRIP) : null);
-        LocalCluster cluster = directory.openCluster();
         cluster.startCluster(settings);
         TextTable table = new TextTable("node", "zone", "pid", "address", "http_url");
         for (LocalNode node : cluster.getNodes()) {

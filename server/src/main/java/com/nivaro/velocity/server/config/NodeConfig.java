@@ -89,7 +89,7 @@ public record NodeConfig(
         SecurityConfig.requireProtection(root, "http_address", httpAddress);
         Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
         String schemaText = readText(schemaFile);
-        Schema schema = Schema.parse(schemaText, schemaFile.toString());
+        Schema schema = ConfiguredSchema.parseSchema(schemaText, schemaFile.toString());
         return new NodeConfig(
                 layout,
                 nodeId,
@@ -122,7 +122,7 @@ public record NodeConfig(
 
     /** Returns the metadata of a new cluster. */
     public MetadataState createInitialMetadata() {
-        return MetadataState.createInitial(layout, schemaText);
+        return MetadataState.createInitial(layout, schemaText).withSchemas(List.of(schema.getSource()));
     }
 
     /** Returns the partitions that a new cluster puts on this node. */

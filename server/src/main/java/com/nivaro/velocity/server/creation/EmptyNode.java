@@ -149,6 +149,14 @@ public final class EmptyNode implements ConnectionRouter {
         if (knowsCluster) {
             throw IncomingConnection.createClusterExistsError();
         }
+        if (!config.schema().getDefects().isEmpty()) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "the schema file of node %s has a mistake in %s; correct it and restart the node"
+                            .formatted(
+                                    config.nodeId(),
+                                    config.schema().getDefects().getFirst()));
+        }
         if (step.kind() != FoundingStep.Kind.INSPECT && step.incarnation() != incarnation) {
             throw new VelocityException(ErrorCode.NO_QUORUM, "node %s has restarted".formatted(config.nodeId()));
         }

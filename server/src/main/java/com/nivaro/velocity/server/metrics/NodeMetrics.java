@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metrics;
 
+import com.nivaro.velocity.client.SchemaProblems;
 import com.nivaro.velocity.engine.Operation;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -75,6 +76,7 @@ public final class NodeMetrics {
 
     public void addCounters(Map<String, Long> counters) {
         new SecurityMetrics(context).addCounters(counters);
+        counters.put(SchemaProblems.DEFECT_COUNT, countSchemaDefects());
         recentTraffic.forEach(traffic -> counters.putAll(traffic.getCounters()));
     }
 
@@ -117,6 +119,10 @@ public final class NodeMetrics {
                 "1 while every replica on this node knows its owner and is current.",
                 shards.stream().allMatch(ShardThread::isServing) ? 1 : 0);
         builder.addGauge("velocity_layout_version", "Version of the cluster map on this node.", layout.getVersion());
+        builder.addGauge(
+                "velocity_schema_defects",
+                "Rules of the schema that release 0.1.0 accepted, and that do not mean what they say.",
+                countSchemaDefects());
         builder.addGauge("velocity_partitions", "Partitions of the cluster.", layout.getPartitionCount());
         builder.addGauge(
                 "velocity_moves_running",
@@ -126,6 +132,10 @@ public final class NodeMetrics {
                 "velocity_moves_planned",
                 "Moves of the cluster that have not started.",
                 context.view().getState().plan().size());
+    }
+
+    private long countSchemaDefects() {
+        return context.view().getSchema().getDefects().size();
     }
 
     private void addResourceMetrics(SnapshotBuilder builder) {

@@ -88,6 +88,7 @@ final class ReleasedDataTest {
         cluster.startAllNodes();
         assertRecordedAnswers();
         assertNewWritesCountOnce();
+        assertSchemaDefectsAreReported();
     }
 
     @Test
@@ -118,6 +119,15 @@ final class ReleasedDataTest {
         long offsetMillis = recording.get("end_time").asLong() - System.currentTimeMillis();
         cluster = new InProcessCluster(directory, "clock_offset: " + offsetMillis + "ms\n", clusterId);
         Files.writeString(directory.resolve("secret"), recording.get("secret").asString());
+        Files.writeString(
+                directory.resolve("schema.yaml"), Files.readString(RELEASE_DIRECTORY.resolveSibling("schema.yaml")));
+    }
+
+    /** The recorded schema tests a hash and has a YAML tag. */
+    private void assertSchemaDefectsAreReported() {
+        try (VelocityClient client = cluster.connectClient()) {
+            assertThat(client.getStatus().problems()).anyMatch(problem -> problem.startsWith("the schema has 2 rule"));
+        }
     }
 
     private void assertRestoredCluster() throws Exception {

@@ -183,6 +183,10 @@ public final class LocalCluster {
         launcher.waitUntilServing(nodes, new ReadinessProbe(getAuthority()));
     }
 
+    public boolean isCreated() {
+        return files.hasState();
+    }
+
     public Path getDirectory() {
         return files.directory();
     }
