@@ -50,6 +50,7 @@ final class SimulatedClients implements ClusterObserver {
         final Consumer<Response> callback;
         long sentNanos;
         boolean isComplete;
+        boolean isAnswered;
 
         Attempt(Operation operation, int nodeId, Consumer<Response> callback) {
             this.operation = operation;
@@ -89,6 +90,14 @@ final class SimulatedClients implements ClusterObserver {
         return submittedAppends;
     }
 
+    /** Returns the operation of each attempt to which no node has responded. */
+    List<Operation> listUnansweredAttempts() {
+        return attempts.stream()
+                .filter(attempt -> !attempt.isAnswered)
+                .map(attempt -> attempt.operation)
+                .toList();
+    }
+
     /** Sets the probability that a request is held up, so that it can arrive after its own retry. */
     void setDelayProbability(double probability) {
         delayProbability = probability;
@@ -101,7 +110,8 @@ final class SimulatedClients implements ClusterObserver {
 
     /** Sends one attempt. {@code callback} gets its response, or an unknown outcome if none comes in time. */
     void sendAttempt(Operation operation, int nodeId, long timeoutMillis, Consumer<Response> callback) {
-        if (operation instanceof Append append && !submittedAppends.contains(append)) {
+        Append append = operation.findAppend();
+        if (append != null && !submittedAppends.contains(append)) {
             submittedAppends.add(append);
         }
         Attempt attempt = new Attempt(operation, nodeId, callback);
@@ -192,6 +202,7 @@ final class SimulatedClients implements ClusterObserver {
     public void onResponse(ByteReader frame) {
         FrameType.read(frame);
         Attempt attempt = attempts.get(frame.readVarInt());
+        attempt.isAnswered = true;
         Response response = WireFormat.decodeResponse(attempt.operation, findPartition(attempt.operation), frame);
         history.addExchange(
                 new Exchange(attempt.operation, attempt.nodeId, attempt.sentNanos, scheduler.getNowNanos(), response));

@@ -13,6 +13,7 @@ import com.nivaro.velocity.simulator.history.Invariant;
 import com.nivaro.velocity.simulator.history.InvariantViolation;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
 import com.nivaro.velocity.simulator.history.Operation.Read;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
@@ -99,7 +100,11 @@ final class Simulation implements AutoCloseable {
             clients.listHolders(read).forEach(node -> clients.execute(read, node.getId(), _ -> {}));
         }
         waitUntil("every node answers the final reads", clients::isIdle);
-        HistoryChecker.checkHistory(clients.getHistory().getExchanges(), clients.getSubmittedAppends(), clockTolerance);
+        HistoryChecker.checkHistory(
+                clients.getHistory().getExchanges(),
+                clients.getSubmittedAppends(),
+                clients.listUnansweredAttempts(),
+                clockTolerance);
     }
 
     @Override
@@ -136,10 +141,11 @@ final class Simulation implements AutoCloseable {
         }
     }
 
-    /** Checks that the exchanges from {@code firstIndex} have no incomplete aggregate. */
+    /** Checks that the exchanges from {@code firstIndex} have no incomplete aggregate, unless they replay a first answer. */
     private static void checkCompleteness(List<Exchange> exchanges, int firstIndex) {
         for (Exchange exchange : exchanges.subList(firstIndex, exchanges.size())) {
             if (exchange.response() instanceof Response.HasAggregates answer
+                    && !(exchange.operation() instanceof ExcludingAppend && ((Response.Appended) answer).isDuplicate())
                     && !answer.aggregates().isComplete()) {
                 Invariant.LIVENESS.check(false, "an aggregate stays incomplete: " + exchange);
             }
@@ -183,6 +189,9 @@ final class Simulation implements AutoCloseable {
                 waitUntil("every node serves", cluster::isServing);
                 waitUntil("no schema version is pending", cluster.getSchemas()::isSettled);
                 scheduler.runFor(BACKFILL_TIMEOUT_NANOS);
+                if (cluster.getSchemas().hasDroppedDecision()) {
+                    workload.startDroppedDecision();
+                }
             }
             int firstCompleteIndex = cluster.getSchemas().hasSwitchedEarly() ? exchanges.size() : 0;
             auditHistory(faults.getClockTolerance());

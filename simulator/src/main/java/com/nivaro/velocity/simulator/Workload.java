@@ -5,6 +5,8 @@ import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
+import com.nivaro.velocity.simulator.history.Operation.ExpiringAppend;
 import com.nivaro.velocity.simulator.history.Operation.Read;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
@@ -54,6 +56,12 @@ final class Workload {
         return new Refund(nextIdentity++, charge.card(), charge.id(), amount);
     }
 
+    /** Sends the decision that schema changes drop. Every partition must have applied such a change. */
+    void startDroppedDecision() {
+        Append charge = pickRecent(charges);
+        reuseRefusedKey(new Refund(nextIdentity++, charge.card(), charge.id(), 1, true));
+    }
+
     private void startOperation() {
         int choice = charges.isEmpty() ? 0 : random.nextInt(100);
         if (choice < 35) {
@@ -73,9 +81,34 @@ final class Workload {
             Append charge = pickRecent(charges);
             Refund conflicting = new Refund(refund.idempotencyKey(), charge.card(), charge.id(), refund.amount());
             clients.executeRefund(random.nextBoolean() ? refund : conflicting, _ -> {});
+        } else if (choice < 60) {
+            reuseExpiringId(pickRecent(charges).card());
+        } else if (choice < 61) {
+            Append charge = pickRecent(charges);
+            reuseRefusedKey(new Refund(nextIdentity++, charge.card(), charge.id(), 0));
         } else {
             readBack(pickRecent(charges), List.of());
         }
+    }
+
+    /** Sends a decision that is refused, and then a valid one for any card with the same idempotency key. */
+    private void reuseRefusedKey(Refund refused) {
+        clients.executeRefund(refused, _ -> {
+            Append charge = pickRecent(charges);
+            clients.executeRefund(new Refund(refused.idempotencyKey(), charge.card(), charge.id(), 1), _ -> {});
+        });
+    }
+
+    /** Sends a second event for an id twice, around the time at which the first event expires. */
+    private void reuseExpiringId(String card) {
+        int id = nextIdentity++;
+        long retentionNanos = SimulatedCluster.RETENTION_MILLIS * Scheduler.MILLISECOND;
+        clients.executeWrite(new ExpiringAppend(id, card, Scheduler.toWallMillis(scheduler.getNowNanos())), _ -> {});
+        scheduler.schedule(random.nextLong(retentionNanos), () -> {
+            ExpiringAppend second = new ExpiringAppend(id, card, Scheduler.toWallMillis(scheduler.getNowNanos()));
+            clients.executeWrite(second, _ -> {});
+            scheduler.schedule(random.nextLong(retentionNanos), () -> clients.executeWrite(second, _ -> {}));
+        });
     }
 
     private Append createRandomCharge() {
@@ -92,7 +125,7 @@ final class Workload {
     }
 
     private void appendCharge(Append charge) {
-        clients.executeWrite(charge, response -> {
+        clients.executeWrite(random.nextBoolean() ? charge : new ExcludingAppend(charge), response -> {
             if (response instanceof Appended && random.nextInt(4) == 0) {
                 readBack(charge, List.of());
             } else {

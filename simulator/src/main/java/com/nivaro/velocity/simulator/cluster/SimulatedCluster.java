@@ -24,6 +24,7 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public static final long RESOLUTION_MILLIS = 250;
     public static final int DISTINCT_CAP = 2;
+    public static final long RETENTION_MILLIS = 300;
 
     static final Schema SCHEMA = Schema.parse(
             """
@@ -68,6 +69,7 @@ public final class SimulatedCluster implements AutoCloseable {
                     require:
                       - {condition: "params.amount <= event.amount - event.refunded", reason: exceeds_refundable_amount}
                     update: {refunded: "event.refunded + params.amount"}
+                  inspect: {target: event, parameters: {amount: int}}
               limits:
                 fields: {card: string, amount: int}
                 mutable_fields: {declined: {type: bool, default: false}}
@@ -85,7 +87,12 @@ public final class SimulatedCluster implements AutoCloseable {
                       - {condition: "event.amount <= state.available", reason: over_limit}
                     update: {available: "state.available - event.amount"}
                     on_decline: {declined: "true"}
-            """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP), "simulator");
+              sessions:
+                retention: %5$dms
+                fields: {card: string}
+                primary_key: card
+            """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP, RETENTION_MILLIS),
+            "simulator");
 
     private final Scheduler scheduler;
     private final ClusterSettings settings;

@@ -13,6 +13,7 @@ import java.util.List;
  */
 public final class SimulatedSchemas {
     private static final long MAX_DELAY_NANOS = 300 * Scheduler.MILLISECOND;
+    private static final String DROPPED_DECISION = "inspect: {target: event, parameters: {amount: int}}";
     private static final long REPORT_INTERVAL_NANOS = 50 * Scheduler.MILLISECOND;
 
     private final SimulatedCluster cluster;
@@ -30,6 +31,7 @@ public final class SimulatedSchemas {
         String condition = "event.amount > -" + latest.getVersion();
         commitText(
                 texts.getFirst()
+                        .replace(DROPPED_DECISION, "")
                         .replace(
                                 "field: refunded, window: lifetime",
                                 "field: refunded, window: lifetime, where: " + condition)
@@ -45,6 +47,11 @@ public final class SimulatedSchemas {
             cluster.countEvent(latest.isPending() ? "schema_cancellations" : "schema_rollbacks");
             commitText(texts.get((int) latest.getRollbackVersion() - 1), false);
         }
+    }
+
+    /** Returns whether the latest version lacks the decision {@code inspect}, which only a rollback restores. */
+    public boolean hasDroppedDecision() {
+        return !texts.getLast().contains(DROPPED_DECISION);
     }
 
     /** Returns whether a version has served without being pending first, so that aggregates could be incomplete. */

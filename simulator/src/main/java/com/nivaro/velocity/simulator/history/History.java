@@ -42,7 +42,8 @@ public final class History {
 
     public void addExchange(Exchange exchange) {
         exchanges.add(exchange);
-        if (exchange.operation() instanceof Append append && exchange.response() instanceof Appended answer) {
+        Append append = exchange.operation().findAppend();
+        if (append != null && exchange.response() instanceof Appended answer) {
             checkDurability(append.id(), answer.original(), exchange);
         } else if (exchange.operation() instanceof Refund refund && exchange.response() instanceof Decided answer) {
             checkDurability(refund.idempotencyKey(), answer.position(), exchange);

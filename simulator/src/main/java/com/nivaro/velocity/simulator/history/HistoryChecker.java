@@ -7,15 +7,18 @@ import static com.nivaro.velocity.simulator.history.Invariant.P4_ACCURATE_TIME;
 import static com.nivaro.velocity.simulator.history.Invariant.P4_AT_OR_AFTER_MIN_POSITION;
 import static com.nivaro.velocity.simulator.history.Invariant.P4_EXACT_VALUES_AT_POSITION;
 import static com.nivaro.velocity.simulator.history.Invariant.P4_ONE_HISTORY_PER_PARTITION;
+import static com.nivaro.velocity.simulator.history.Invariant.P4_RETRY_REPLAYS_FIRST_ANSWER;
 import static com.nivaro.velocity.simulator.history.Invariant.P5_TOKEN_IS_REFLECTED;
 import static com.nivaro.velocity.simulator.history.Invariant.P6_REAL_TIME_ORDER;
 import static com.nivaro.velocity.simulator.history.Invariant.P6_STALENESS_BOUND;
 
+import com.nivaro.velocity.checker.ExcludingAnswer;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.history.Model.Charge;
 import com.nivaro.velocity.simulator.history.Operation.Append;
+import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
 import com.nivaro.velocity.simulator.history.Operation.Read;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
@@ -30,14 +33,18 @@ import com.nivaro.velocity.simulator.history.Response.EventLookup;
 import com.nivaro.velocity.simulator.history.Response.ReadAnswer;
 import com.nivaro.velocity.simulator.history.Response.ReadHeader;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
+import com.nivaro.velocity.simulator.history.Response.Stored;
 import com.nivaro.velocity.simulator.history.Response.StoredEvent;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /** Checks every answer of a complete history against the {@link Model} and against real time. */
 public final class HistoryChecker {
@@ -56,20 +63,48 @@ public final class HistoryChecker {
     /** By partition: the epoch of each offset that was reported. */
     private final Map<Integer, NavigableMap<Long, Long>> epochsByOffset = new HashMap<>();
 
+    /** The appends that may have taken effect without {@code exclude_current}, so that no first answer is stored. */
+    private final Set<Operation> includingAppends = new HashSet<>();
+
+    /** The first answer with values of each append with {@code exclude_current}. */
+    private final Map<Append, Appended> excludingAnswers = new HashMap<>();
+
     private HistoryChecker(Model model, ClockTolerance clocks) {
         this.model = model;
         this.clocks = clocks;
     }
 
     /** Throws an {@link InvariantViolation} for the first answer that breaks a promise. */
-    public static void checkHistory(List<Exchange> exchanges, List<Append> submittedAppends, ClockTolerance clocks) {
+    public static void checkHistory(
+            List<Exchange> exchanges,
+            List<Append> submittedAppends,
+            List<Operation> unansweredAttempts,
+            ClockTolerance clocks) {
         HistoryChecker checker = new HistoryChecker(new Model(exchanges, submittedAppends), clocks);
+        Stream.concat(
+                        unansweredAttempts.stream(),
+                        exchanges.stream()
+                                .filter(HistoryChecker::mayHaveApplied)
+                                .map(Exchange::operation))
+                .filter(Append.class::isInstance)
+                .forEach(checker.includingAppends::add);
         exchanges.forEach(checker::checkExchange);
+        ErrorChecker.checkErrors(exchanges, unansweredAttempts, checker.model);
+    }
+
+    private static boolean mayHaveApplied(Exchange exchange) {
+        return exchange.response() instanceof Refusal refusal
+                ? refusal.code() == ErrorCode.OUTCOME_UNKNOWN
+                : exchange.response() instanceof Appended answer && !answer.isDuplicate();
     }
 
     private void checkExchange(Exchange exchange) {
         switch (exchange.response()) {
             case Refusal refusal -> checkRefusal(refusal, exchange);
+            case Appended answer
+            when exchange.operation() instanceof ExcludingAppend(Append append) ->
+                checkExcludingAnswer(append, answer, exchange);
+            case Stored answer -> checkWriteOrder(answer.position(), exchange);
             case Appended answer -> {
                 checkWriteOrder(answer.position(), exchange);
                 checkCardValues(exchange, answer.position(), answer.asOf(), answer.aggregates());
@@ -84,14 +119,44 @@ public final class HistoryChecker {
     }
 
     private void checkRefusal(Refusal refusal, Exchange exchange) {
+        Append append = exchange.operation().findAppend();
         boolean isTooFarAhead = refusal.code() == ErrorCode.INVALID_INPUT
-                && exchange.operation() instanceof Append append
+                && append != null
                 && append.time() != Append.NO_TIME
                 && append.time() > Scheduler.toWallMillis(exchange.answeredNanos()) + 10_000;
         NO_UNEXPECTED_ERROR.check(
-                refusal.code().isRetryable() || refusal.code() == ErrorCode.IDENTITY_CONFLICT || isTooFarAhead,
+                refusal.code().isRetryable()
+                        || refusal.code() == ErrorCode.IDENTITY_CONFLICT
+                        || isTooFarAhead
+                        || ErrorChecker.isExpectedRefusal(exchange.operation(), refusal.code()),
                 "a valid request was refused",
                 exchange);
+    }
+
+    private void checkExcludingAnswer(Append append, Appended answer, Exchange exchange) {
+        ExcludingAnswer excluding = new ExcludingAnswer(
+                answer.position(),
+                answer.original(),
+                answer.asOf(),
+                answer.isDuplicate(),
+                !answer.values().isEmpty());
+        Appended first = excludingAnswers.get(append);
+        String violation = excluding.findViolation(
+                first == null ? ExcludingAnswer.NO_AS_OF : first.asOf(), includingAppends.contains(append));
+        P4_RETRY_REPLAYS_FIRST_ANSWER.check(violation == null, "an answer " + violation, exchange);
+        if (!answer.isDuplicate()) {
+            checkWriteOrder(answer.position(), exchange);
+            checkTime(answer.asOf(), answer.aggregates(), exchange);
+        }
+        if (excluding.hasValues()) {
+            P4_RETRY_REPLAYS_FIRST_ANSWER.check(
+                    first == null || first.aggregates().equals(answer.aggregates()),
+                    "two answers differ",
+                    exchange,
+                    String.valueOf(first));
+            excludingAnswers.putIfAbsent(append, answer);
+            checkValuesAtPosition(exchange, excluding.getReflectedPosition(), answer.asOf(), answer.aggregates());
+        }
     }
 
     private void checkWriteOrder(Position position, Exchange exchange) {
@@ -133,6 +198,10 @@ public final class HistoryChecker {
 
     private void checkCardValues(Exchange exchange, Position position, long asOf, AggregateList values) {
         checkTime(asOf, values, exchange);
+        checkValuesAtPosition(exchange, position, asOf, values);
+    }
+
+    private void checkValuesAtPosition(Exchange exchange, Position position, long asOf, AggregateList values) {
         String card = exchange.operation().getRoutingKey();
         List<Charge> charges = model.listCharges(append -> append.card().equals(card)).stream()
                 .filter(charge -> charge.position().offset() <= position.offset())
@@ -174,8 +243,8 @@ public final class HistoryChecker {
         P4_ACCURATE_TIME.check(
                 !values.isTimeUncertain() || clocks.hadFault(), "correct clocks are reported as uncertain", exchange);
         // An append's answer has no label, but its time is at most 10 s before that of a new event.
-        boolean mayTimeLag =
-                clocks.mayTimeLag() && (values.isTimeUncertain() || exchange.operation() instanceof Append);
+        boolean mayTimeLag = clocks.mayTimeLag()
+                && (values.isTimeUncertain() || exchange.operation().findAppend() != null);
         P4_ACCURATE_TIME.check(
                 asOf
                                 <= Scheduler.toWallMillis(exchange.answeredNanos())

@@ -33,6 +33,10 @@ public enum Invariant {
     /** A read labelled stale is no staler than it says, which is no more than it was allowed. */
     P6_STALENESS_BOUND,
     P6_ONE_OWNER_PER_EPOCH,
+    /** An append with {@code exclude_current} has the position, time and values of its first answer, or no values. */
+    P4_RETRY_REPLAYS_FIRST_ANSWER,
+    /** A refused attempt has no effect, a conflict is final, and only the documented errors leave a binding. */
+    ERRORS_KEEP_THEIR_PROMISES,
     /** A valid request is not refused as invalid. */
     NO_UNEXPECTED_ERROR,
     /** No node throws, as it does when one of its own invariants fails. */

@@ -53,7 +53,9 @@ final class Model {
         Set<Integer> firstAnswers = new HashSet<>();
         for (Exchange exchange : exchanges) {
             switch (exchange.response()) {
-                case Appended answer -> checkAppend((Append) exchange.operation(), answer, firstAnswers, exchange);
+                case Appended answer ->
+                    checkAppend(
+                            Objects.requireNonNull(exchange.operation().findAppend()), answer, firstAnswers, exchange);
                 case Bound _ -> addBinding(((Bind) exchange.operation()).refund(), exchange);
                 case Decided answer -> addDecision((Refund) exchange.operation(), answer, firstAnswers, exchange);
                 default -> {}
@@ -178,7 +180,8 @@ final class Model {
         if (!(exchange.response() instanceof Refusal refusal) || refusal.code() != ErrorCode.IDENTITY_CONFLICT) {
             return;
         }
-        if (exchange.operation() instanceof Append append) {
+        Append append = exchange.operation().findAppend();
+        if (append != null) {
             Charge charge = chargesById.get(append.id());
             P1_ONE_EFFECT_PER_EVENT.check(
                     charge != null && !charge.append().equals(append), "a conflict without another payload", exchange);
@@ -188,12 +191,11 @@ final class Model {
                     decision != null && !decision.refund().equals(refund),
                     "a conflict without the outcome of another payload",
                     exchange);
-        } else {
+        } else if (exchange.operation() instanceof Bind(Refund refund)) {
             P1_ONE_OUTCOME_PER_KEY.check(
-                    exchange.operation() instanceof Bind(Refund refund)
-                            && !boundCardsByKey
-                                    .getOrDefault(refund.idempotencyKey(), refund.card())
-                                    .equals(refund.card()),
+                    !boundCardsByKey
+                            .getOrDefault(refund.idempotencyKey(), refund.card())
+                            .equals(refund.card()),
                     "a conflict without another card",
                     exchange);
         }

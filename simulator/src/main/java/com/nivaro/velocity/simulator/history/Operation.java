@@ -2,11 +2,17 @@ package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.Position;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A request. Event ids and idempotency keys are numbers, which {@link WireFormat} turns into strings. */
 public sealed interface Operation {
     /** Returns the key whose partition serves the request. */
     String getRoutingKey();
+
+    /** Returns the charge that this operation appends, or null. */
+    default @Nullable Append findAppend() {
+        return this instanceof ExcludingAppend(Append append) ? append : this instanceof Append append ? append : null;
+    }
 
     /** An operation that only the owner serves. */
     sealed interface Write extends Operation {}
@@ -32,8 +38,28 @@ public sealed interface Operation {
         }
     }
 
-    /** The second step of a refund. */
-    record Refund(int idempotencyKey, String card, int eventId, long amount) implements Write {
+    /** Appends a charge with {@code exclude_current}, which is not part of its payload. */
+    record ExcludingAppend(Append append) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return append.card();
+        }
+    }
+
+    /** Appends to the stream with a retention, where an id can be used again once its event has expired. */
+    record ExpiringAppend(int id, String card, long time) implements Write {
+        @Override
+        public String getRoutingKey() {
+            return card;
+        }
+    }
+
+    /** The second step of a refund, or if {@code isDropped} of a decision that every schema change drops. */
+    record Refund(int idempotencyKey, String card, int eventId, long amount, boolean isDropped) implements Write {
+        public Refund(int idempotencyKey, String card, int eventId, long amount) {
+            this(idempotencyKey, card, eventId, amount, false);
+        }
+
         @Override
         public String getRoutingKey() {
             return card;

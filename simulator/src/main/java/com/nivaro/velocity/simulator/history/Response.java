@@ -76,6 +76,9 @@ public sealed interface Response {
     record Appended(Position position, long asOf, boolean isDuplicate, Position original, AggregateList aggregates)
             implements Answer, HasAggregates {}
 
+    /** Answers an {@link Operation.ExpiringAppend}. */
+    record Stored(Position position, boolean isDuplicate) implements Answer {}
+
     /** Answers a bind; {@code isNew} if this attempt created the binding. */
     record Bound(Position position, boolean isNew) implements Answer {}
 

@@ -14,6 +14,8 @@ import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bind;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ExcludingAppend;
+import com.nivaro.velocity.simulator.history.Operation.ExpiringAppend;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Operation.ReadEvent;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
@@ -27,6 +29,7 @@ import com.nivaro.velocity.simulator.history.Response.EventLookup;
 import com.nivaro.velocity.simulator.history.Response.Outcome;
 import com.nivaro.velocity.simulator.history.Response.ReadHeader;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
+import com.nivaro.velocity.simulator.history.Response.Stored;
 import com.nivaro.velocity.simulator.history.Response.StoredEvent;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
@@ -43,7 +46,11 @@ import java.util.regex.Pattern;
 /** Encodes requests and decodes responses as {@code docs/protocol.md} gives them, for the simulator's schema. */
 public final class WireFormat {
     private static final int STREAM = 0;
+    private static final int EXPIRING_STREAM = 2;
     private static final int DECISION = 0;
+    private static final int DROPPED_DECISION = 1;
+    private static final int FLAG_HAS_TIME = 1;
+    private static final int FLAG_EXCLUDE_CURRENT = 2;
     private static final int MERCHANT_FIELD = findField("merchant");
     private static final int AMOUNT_FIELD = findField("amount");
     private static final int REFUNDED_FIELD = findField("refunded");
@@ -71,7 +78,7 @@ public final class WireFormat {
     /** Returns a whole frame. */
     public static byte[] encodeRequest(Operation operation, long requestId, int partition, long timeoutMillis) {
         FrameType type = switch (operation) {
-            case Append _ -> FrameType.APPEND;
+            case Append _, ExcludingAppend _, ExpiringAppend _ -> FrameType.APPEND;
             case Bind _ -> FrameType.BIND;
             case Refund _ -> FrameType.DECIDE;
             case ReadAggregates _ -> FrameType.READ_AGGREGATES;
@@ -82,7 +89,14 @@ public final class WireFormat {
         int prefixOffset = type.beginFrame(writer);
         writer.writeVarLong(requestId).writeVarLong(partition).writeVarLong(timeoutMillis);
         switch (operation) {
-            case Append append -> writeAppend(append, writer);
+            case Append append -> writeAppend(append, 0, writer);
+            case ExcludingAppend(Append append) -> writeAppend(append, FLAG_EXCLUDE_CURRENT, writer);
+            case ExpiringAppend append -> {
+                writer.writeVarLong(EXPIRING_STREAM).writeByte(FLAG_HAS_TIME);
+                PackedText.write(writer, formatIdentity(append.id()));
+                PackedText.write(writer, append.card());
+                writer.writeVarLong(append.time());
+            }
             case Bind bind -> writeRefund(bind.refund(), writer);
             case Refund refund -> writeRefund(refund, writer);
             case ReadAggregates read -> {
@@ -107,7 +121,11 @@ public final class WireFormat {
             return new Refusal(ErrorCode.fromWireCode(status), reader.readString(), reader.readVarInt());
         }
         Response response = switch (operation) {
-            case Append _ -> readAppended(partition, reader);
+            case Append _, ExcludingAppend _ -> readAppended(partition, reader);
+            case ExpiringAppend _ -> {
+                Appended answer = readAppended(partition, reader);
+                yield new Stored(answer.position(), answer.isDuplicate());
+            }
             case Bind _ -> new Bound(Position.read(reader, partition), reader.readBoolean());
             case Refund _ -> new Decided(reader.readBoolean(), readOutcome(partition, reader));
             case ReadAggregates _ ->
@@ -121,9 +139,11 @@ public final class WireFormat {
         return response;
     }
 
-    private static void writeAppend(Append append, ByteWriter writer) {
+    private static void writeAppend(Append append, int flags, ByteWriter writer) {
         boolean hasTime = append.time() != Append.NO_TIME;
-        PackedText.write(writer.writeVarLong(STREAM).writeBoolean(hasTime), formatIdentity(append.id()));
+        PackedText.write(
+                writer.writeVarLong(STREAM).writeByte(flags | (hasTime ? FLAG_HAS_TIME : 0)),
+                formatIdentity(append.id()));
         PackedText.write(writer, append.card());
         if (hasTime) {
             writer.writeVarLong(append.time());
@@ -133,7 +153,9 @@ public final class WireFormat {
     }
 
     private static void writeRefund(Refund refund, ByteWriter writer) {
-        PackedText.write(writer.writeVarLong(STREAM).writeVarLong(DECISION), formatIdentity(refund.idempotencyKey()));
+        PackedText.write(
+                writer.writeVarLong(STREAM).writeVarLong(refund.isDropped() ? DROPPED_DECISION : DECISION),
+                formatIdentity(refund.idempotencyKey()));
         PackedText.write(writer, refund.card());
         PackedText.write(writer.writeBoolean(true), formatIdentity(refund.eventId()));
         writer.writeVarLong(0).writeSignedVarLong(refund.amount());
@@ -182,7 +204,7 @@ public final class WireFormat {
                         .map(value -> value instanceof AggregateValues.Incomplete marked ? marked.value() : value)
                         .map(Long.class::cast)
                         .toList(),
-                values.subList(TOTAL_COUNT, values.size()),
+                values.stream().skip(TOTAL_COUNT).toList(),
                 values.stream()
                         .limit(TOTAL_COUNT)
                         .anyMatch(value -> value.orElseThrow() instanceof AggregateValues.Incomplete));
