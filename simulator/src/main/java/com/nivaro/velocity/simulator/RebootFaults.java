@@ -56,7 +56,7 @@ final class RebootFaults {
         absent.kill();
         faultScheduler.accept(random.nextLong(300 * MILLISECOND), () -> {
             restartCleanly(node, random.nextInt(3) > 0, node.getDisk()::takeBackup);
-            workload.scheduleOperations(10, 200 * MILLISECOND);
+            scheduleOperations(10, 200 * MILLISECOND);
             faultScheduler.accept(random.nextLong(50 * MILLISECOND, 400 * MILLISECOND), () -> {
                 switch (random.nextInt(4)) {
                     case 0 -> reuseCertificate(node, peer);
@@ -67,6 +67,13 @@ final class RebootFaults {
                 faultScheduler.accept(random.nextLong(200 * MILLISECOND), absent::start);
             });
         });
+    }
+
+    /** No operation may start once the final audit has begun. */
+    private void scheduleOperations(int count, long durationNanos) {
+        for (int index = 0; index < count; index++) {
+            faultScheduler.accept(random.nextLong(durationNanos), () -> workload.scheduleOperations(1, 1));
+        }
     }
 
     private void reuseCertificate(SimulatedNode node, SimulatedNode peer) {
@@ -83,7 +90,7 @@ final class RebootFaults {
         node.start();
         faultScheduler.accept(random.nextLong(8 * MILLISECOND), () -> {
             network.isolateNode(peer.getId());
-            workload.scheduleOperations(6, 600 * MILLISECOND);
+            scheduleOperations(6, 600 * MILLISECOND);
             faultScheduler.accept(random.nextLong(900 * MILLISECOND), () -> network.healNode(peer.getId()));
         });
     }
