@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 
@@ -46,6 +47,7 @@ final class SourceProofResponder {
         for (int index = 0; index < destinations.length; index++) {
             destinations[index] = context.readPartition(body);
             deliveredSequences[index] = body.readVarLong();
+            raft.recordReachedEpoch(Timelines.getFirstEpoch(deliveredSequences[index]));
             trimmer.recordDelivery(destinations[index], deliveredSequences[index]);
             if (body.readBoolean()) {
                 deltaSender.renewSubscription(destinations[index], fromNodeId, body.readVarLong(), nowNanos);

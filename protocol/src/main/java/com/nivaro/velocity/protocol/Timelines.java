@@ -18,6 +18,11 @@ public final class Timelines {
         return (epoch / EPOCHS_PER_TIMELINE - previousEpoch / EPOCHS_PER_TIMELINE) * 2 * MAX_LOST_COMMANDS;
     }
 
+    /** Returns the first epoch of the timeline that has produced the delta with this {@code sequence} number. */
+    public static long getFirstEpoch(long sequence) {
+        return sequence / (2 * MAX_LOST_COMMANDS) * EPOCHS_PER_TIMELINE;
+    }
+
     /** Returns what is added to the sequence numbers of the deltas that the command at {@code offset} produces. */
     public static long getSequenceBase(long offset) {
         return offset & -MAX_LOST_COMMANDS;

@@ -388,6 +388,11 @@ public final class RaftReplica {
         return suspension == null || suspension.isSettled();
     }
 
+    /** Reports an epoch that the group once had. Accepted data loss skips it, even if no disk remembers it. */
+    public void recordReachedEpoch(long epoch) {
+        verification.recordReachedEpoch(epoch);
+    }
+
     /** The operator's command: verification proceeds with the replicas that answer, even if some have lost data. */
     public void acceptDataLoss() {
         verification.acceptDataLoss();

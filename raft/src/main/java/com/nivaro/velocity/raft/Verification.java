@@ -37,6 +37,7 @@ final class Verification {
 
     private long completedVersion;
     private long fenceEpoch;
+    private long reachedEpoch;
     private long retransmitNanos;
     private boolean isDataLossAccepted;
     private boolean isProven;
@@ -102,6 +103,10 @@ final class Verification {
         isDataLossAccepted = true;
     }
 
+    void recordReachedEpoch(long epoch) {
+        reachedEpoch = Math.max(reachedEpoch, epoch);
+    }
+
     /** Returns the answering peer with the best log if that is ahead of this replica's, or {@code NO_NODE}. */
     int findCopySource() {
         int bestPeerId = NO_NODE;
@@ -125,7 +130,7 @@ final class Verification {
             peers.values().removeIf(peer -> !isAnswering(peer));
         }
         if (learnerTarget != null && !learnerTarget.isAfter(log.getDurablePosition())) {
-            completeProof(0);
+            completeProof(context.getEpoch());
         } else if (hasVoterProof()) {
             if (fenceEpoch == 0 && context.getEpoch() > 0 && mayHaveOtherCandidates()) {
                 startFence();
@@ -135,7 +140,10 @@ final class Verification {
                         || lacksEvidence()
                         || isSuperseded()
                         || isBehind(log.getDurablePosition());
-                completeProof(mayHaveLostEntries ? Timelines.EPOCHS_PER_TIMELINE : 0);
+                completeProof(
+                        mayHaveLostEntries
+                                ? Math.max(context.getEpoch(), reachedEpoch) + Timelines.EPOCHS_PER_TIMELINE
+                                : context.getEpoch());
             }
         }
         if (!isProven && context.activeNanos >= retransmitNanos) {
@@ -179,10 +187,10 @@ final class Verification {
         context.listPeerIds().forEach(peerId -> context.send(peerId, request));
     }
 
-    /** The epoch is already the highest reported. A vote for itself stands for any vote that was forgotten. */
-    private void completeProof(long epochGap) {
+    /** {@code epoch} is at least the highest reported. A vote for itself stands for any vote that was forgotten. */
+    private void completeProof(long epoch) {
         isProven = true;
-        context.saveHardState(new HardState(context.getEpoch() + epochGap, context.nodeId, false));
+        context.saveHardState(new HardState(epoch, context.nodeId, false));
     }
 
     private boolean hasVoterProof() {
