@@ -334,7 +334,9 @@ components:
     exclude_current:
       name: exclude_current
       in: query
-      description: Returns the aggregates from before the event.
+      description: >-
+        Returns the aggregates from before the event. A duplicate has those of the first answer, or none if that call
+        lacked this option or is more than 24 hours old; its included keys are missing.
       schema: {type: boolean, default: false}
 
   responses:
