@@ -16,7 +16,8 @@ its id. A request therefore needs no version, and its bytes, which are its finge
 | The version in every answer | A byte per answer, and a client would need descriptors of versions that it never saw |
 | Stable aggregate ids, with a 1-byte tag for a dropped one | Chosen. The newest descriptor decodes every answer. |
 
-The price is that ids depend on the whole history, so nodes, checkpoints and backups hold every version's text. Hence the limit of 1,000.
+The price in 0.1.0 was that ids depended on the whole history, so nodes, checkpoints and backups held every version's text, and a cluster was
+limited to 1,000 versions. [Pending versions](pending-schemas.md) describes how that limit was removed.
 
 Two races remained. An answer can use a version before the client has it: a shard announces a version on the same connection before its
 replicas answer with it. A request can use a version before the partition has it: the shard, or the client if the shard is behind too,
