@@ -68,6 +68,12 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
     protected int runIo() {
         wakeUpNanos = iteration.getAsLong();
         long nowNanos = System.nanoTime();
+        if (nowNanos < resumeNanos) {
+            // The monotonic clock has stepped back, and the pause would last until it has made up for that.
+            resumeNanos = nowNanos;
+            nextWriteNanos = nowNanos;
+            deferralEndNanos = nowNanos;
+        }
         // Time spent working or waiting for input counts, so neither a saturated loop nor an idle one pauses.
         nextWriteNanos = Math.max(nextWriteNanos, resumeNanos) + writeCount * nanosPerWrite;
         writeCount = 0;

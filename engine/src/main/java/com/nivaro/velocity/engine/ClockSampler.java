@@ -2,6 +2,7 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.ClusterClock.Reading;
 import com.nivaro.velocity.engine.ClusterClock.Sample;
+import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -78,12 +79,16 @@ final class ClockSampler {
         return nanos > lostTimeNanos;
     }
 
-    /** Returns what an operator must know about the clocks of a replica at {@code logTime}, or null. */
+    /** Returns what an operator must know about the clocks and the log time of a replica, or null. */
     @Nullable
-    String findProblem(long logTime, long nowNanos) {
-        return highestNanos - nowNanos > MAX_BACKWARD_STEP_NANOS
-                ? "the monotonic clock has stepped back; restart the node"
-                : clock.findProblem(logTime);
+    String findProblem(PartitionState state, long nowNanos) {
+        if (highestNanos - nowNanos > MAX_BACKWARD_STEP_NANOS) {
+            return "the monotonic clock has stepped back; restart the node";
+        }
+        String problem = clock.findProblem(state.getLogTime());
+        return problem == null && state.getRewindCompletionTime() > Math.max(state.getLogTime(), clock.getTimeMillis())
+                ? "log time was set back, so aggregates are incomplete until their windows have passed the events that they lost"
+                : problem;
     }
 
     /** Asks each node that shares one of {@code replicas} for its clock, if that is due. Returns the next deadline. */

@@ -45,6 +45,9 @@ final class DeltaReceiver {
         if (header.previousSequence() > loggedSequences[source]
                 || header.schemaVersion() > state.getSchema().getRevision()) {
             rounds.requestRound();
+        } else if (proposer.isSteppingTime()) {
+            // The step waits until the log is idle, so this batch must be sent again too.
+            rounds.requestRound();
         } else if (header.lastSequence() > loggedSequences[source]) {
             proposer.addInternalCommand(entry -> state.writeDeliverCommand(batch, entry), nowNanos);
             loggedSequences[source] = header.lastSequence();

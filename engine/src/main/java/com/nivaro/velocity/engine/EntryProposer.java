@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.LittleEndian;
 import com.nivaro.velocity.protocol.MalformedDataException;
@@ -18,22 +19,28 @@ final class EntryProposer {
     /** The followers can commit without the owner's disk, so a slow fsync holds an entry back for at most this long. */
     private static final long MAX_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    /** A partition with a retention logs an entry every few seconds, so this gap is an outage or a clock fault. */
+    private static final long MIN_JUMP_MILLIS = TimeUnit.HOURS.toMillis(1);
+
     static final int MAX_ENTRY_BYTES = 128 * 1024;
     private static final int HEADER_BYTES = RaftReplica.PAYLOAD_HEADER_BYTES + Long.BYTES;
 
     private final RaftReplica raft;
     private final ClusterClock clock;
+    private final PartitionState state;
     private final ByteWriter openEntry = new ByteWriter();
     private final ArrayDeque<ProposedEntry> proposedEntries = new ArrayDeque<>();
     private List<PendingWrite> openWrites = new ArrayList<>();
     private int openCommandCount;
     private long lastProposalNanos;
     private long logTime;
+    private boolean isTimeStepPending;
 
-    EntryProposer(RaftReplica raft, ClusterClock clock, long logTime, long nowNanos) {
+    EntryProposer(RaftReplica raft, ClusterClock clock, PartitionState state, long nowNanos) {
         this.raft = raft;
         this.clock = clock;
-        this.logTime = logTime;
+        this.state = state;
+        logTime = state.getLogTime();
         lastProposalNanos = nowNanos;
         openEntry.reserveBytes(HEADER_BYTES);
     }
@@ -41,6 +48,24 @@ final class EntryProposer {
     /** Returns the log time of the open entry, or else of the last one. */
     long getLogTime() {
         return logTime;
+    }
+
+    /** Returns whether log time has to be set back or to jump, which all other commands wait for. */
+    boolean isSteppingTime() {
+        return isTimeStepPending
+                || clock.refutes(logTime)
+                || (clock.getTimeMillis() - logTime >= MIN_JUMP_MILLIS && logTime > 0 && state.hasRetention());
+    }
+
+    /** Proposes the step of {@link #isSteppingTime} once every earlier entry has been applied. */
+    void proposeTimeStep(long nowNanos) {
+        if (openCommandCount == 0 && proposedEntries.isEmpty()) {
+            state.writeTimeStepCommand(clock.getTimeMillis(), openEntry);
+            openCommandCount++;
+            proposeEntry(nowNanos);
+            logTime = clock.getTimeMillis();
+            isTimeStepPending = true;
+        }
     }
 
     void addWrite(PendingWrite write, long nowNanos) {
@@ -83,6 +108,7 @@ final class EntryProposer {
             throw new IllegalStateException("the owner in epoch=%d applies index=%d, which it did not propose"
                     .formatted(raft.getEpoch(), index));
         }
+        isTimeStepPending = false;
         return entry;
     }
 
@@ -119,7 +145,7 @@ final class EntryProposer {
 
     /** An entry gets its time with its first command, so every command is checked at the time at which it is applied. */
     private void stampEntry() {
-        if (openCommandCount == 0) {
+        if (openCommandCount == 0 && !isSteppingTime()) {
             logTime = Math.max(logTime, clock.getTimeMillis());
         }
     }

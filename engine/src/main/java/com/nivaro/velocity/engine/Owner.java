@@ -48,7 +48,7 @@ final class Owner {
         this.trimmer = trimmer;
         lookups = new RecordLookups(state, storage);
         latches = new RecordLatches(lookups::addWrite);
-        proposer = new EntryProposer(raft, context.clock(), state.getLogTime(), nowNanos);
+        proposer = new EntryProposer(raft, context.clock(), state, nowNanos);
         deltaReceiver = new DeltaReceiver(context, state, proposer);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
@@ -85,6 +85,10 @@ final class Owner {
         if (!raft.canPropose()) {
             return Shard.NO_DEADLINE;
         }
+        if (proposer.isSteppingTime()) {
+            proposer.proposeTimeStep(nowNanos);
+            return proposer.poll(nowNanos);
+        }
         if (clock.isKnown()) {
             addCompletedWrites(nowNanos);
         }
@@ -110,6 +114,7 @@ final class Owner {
         deadline = Math.min(deadline, lookups.poll(nowNanos));
         return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
                         && raft.canPropose()
+                        && !proposer.isSteppingTime()
                 ? nowNanos
                 : deadline;
     }
@@ -129,7 +134,7 @@ final class Owner {
     }
 
     private void addCompletedWrites(long nowNanos) {
-        String timeProblem = clock.findProblem(Math.max(state.getLogTime(), proposer.getLogTime()));
+        String timeProblem = clock.findProblem(proposer.getLogTime());
         // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
         long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {

@@ -223,7 +223,7 @@ final class Replica implements RaftHost, AutoCloseable {
         String overload = raft.isOwner() ? writeAdmission.findWriteOverload() : null;
         String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
         if (problem == null && raft.getProblem().isEmpty()) {
-            problem = context.clockSampler().findProblem(state.getLogTime(), nowNanos);
+            problem = context.clockSampler().findProblem(state, nowNanos);
         }
         return new ShardStatus.Replica(
                 partition,

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.expression.MemberValues.Presence;
 import com.nivaro.velocity.processor.schema.AggregateDefinition;
 import com.nivaro.velocity.processor.schema.AggregateFunction;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ByteWriter;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Derives the values of a key's aggregates from the results that a {@link ColumnStore} has loaded. */
@@ -29,6 +31,7 @@ final class AggregateResults {
     /** The coverages of the aggregate's columns that were added to a live schema. */
     private final Coverage[][] coveragesByAggregate;
 
+    private final TableClock[][] clocksByAggregate;
     private final KeyDefinition key;
 
     AggregateResults(KeyDefinition key, ColumnStore columns) {
@@ -39,12 +42,14 @@ final class AggregateResults {
         columnByAggregate = new int[count];
         lastColumnByAggregate = new int[count];
         coveragesByAggregate = new Coverage[count][0];
+        clocksByAggregate = new TableClock[count][0];
         for (AggregateDefinition aggregate : key.aggregates()) {
             int index = key.aggregateNames().indexOf(aggregate.name());
             List<Integer> indexes = Column.listColumns(aggregate).stream()
                     .map(columns.getColumns()::indexOf)
                     .toList();
             aggregates[index] = aggregate;
+            clocksByAggregate[index] = indexes.stream().map(columns::getClock).toArray(TableClock[]::new);
             columnByAggregate[index] = indexes.getFirst();
             lastColumnByAggregate[index] = indexes.getLast();
             coveragesByAggregate[index] = indexes.stream()
@@ -58,8 +63,9 @@ final class AggregateResults {
         List<SchemaProgress.IncompleteAggregate> incomplete = new ArrayList<>();
         for (int index = 0; index < aggregates.length; index++) {
             if (!isComplete(index, asOf)) {
-                long completionTime = Arrays.stream(coveragesByAggregate[index])
-                        .mapToLong(Coverage::estimateCompletionTime)
+                long completionTime = LongStream.concat(
+                                Arrays.stream(coveragesByAggregate[index]).mapToLong(Coverage::estimateCompletionTime),
+                                Arrays.stream(clocksByAggregate[index]).mapToLong(TableClock::getCompletionTime))
                         .max()
                         .orElseThrow();
                 incomplete.add(new SchemaProgress.IncompleteAggregate(
@@ -80,7 +86,7 @@ final class AggregateResults {
             }
             if (!isComplete(index, columns.getResultTime())) {
                 AggregateValues.writeIncompleteMark(answer);
-                if (!coversOneSetOfEvents(index)) {
+                if (coveragesByAggregate[index].length > 0 && !coversOneSetOfEvents(index)) {
                     writeValueOfNoEvents(aggregate.function(), answer);
                     continue;
                 }
@@ -133,6 +139,11 @@ final class AggregateResults {
     }
 
     private boolean isComplete(int index, long asOf) {
+        for (TableClock clock : clocksByAggregate[index]) {
+            if (asOf < clock.getCompletionTime()) {
+                return false;
+            }
+        }
         for (Coverage coverage : coveragesByAggregate[index]) {
             if (!coverage.isComplete(asOf)) {
                 return false;

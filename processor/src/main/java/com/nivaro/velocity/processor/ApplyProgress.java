@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.Timelines;
 
 /** The position and the log time of the last applied command. */
 final class ApplyProgress {
+    private final RetentionHorizon horizon = new RetentionHorizon();
     private long epoch;
     private long offset;
     private long logTime;
@@ -24,6 +25,16 @@ final class ApplyProgress {
 
     void advanceLogTime(long entryTime) {
         logTime = Math.max(logTime, entryTime);
+        horizon.advanceTo(logTime);
+    }
+
+    /** Only a {@link CommandType#TIME_STEP} can make log time go back. */
+    void setLogTime(long time) {
+        logTime = time;
+    }
+
+    RetentionHorizon getHorizon() {
+        return horizon;
     }
 
     void advancePosition(long entryEpoch) {

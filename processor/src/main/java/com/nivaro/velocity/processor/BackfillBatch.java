@@ -22,6 +22,7 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private static final int MAX_BYTES = 64 * 1024;
 
     private final StreamDefinition stream;
+    private final RetentionHorizon horizon;
     private final byte[] streamPrefix;
     private final ScanPosition start;
     private final long lastOffset;
@@ -32,27 +33,28 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private int passedEventCount;
     private int eventBytes;
 
-    private BackfillBatch(StreamDefinition stream, List<Coverage> coverages, long logTime) {
+    private BackfillBatch(StreamDefinition stream, List<Coverage> coverages, ApplyProgress progress) {
         this.stream = stream;
+        horizon = progress.getHorizon();
         streamPrefix = RecordKeys.createEventKey(stream.id(), new byte[0], 0, 0);
         start = Collections.min(
                 coverages.stream().map(Coverage::getScanPosition).toList());
         lastOffset =
                 coverages.stream().mapToLong(Coverage::getAddedOffset).max().orElseThrow();
         cutoff = coverages.stream()
-                .mapToLong(coverage -> coverage.getCutoff(logTime))
+                .mapToLong(coverage -> coverage.getCutoff(progress.getLogTime()))
                 .min()
                 .orElseThrow();
     }
 
     /** Returns the next batch of the first stream that has a running backfill, or null. */
-    static @Nullable BackfillBatch findNextBatch(PartitionWindows windows, long logTime) {
+    static @Nullable BackfillBatch findNextBatch(PartitionWindows windows, ApplyProgress progress) {
         for (StreamDefinition stream : windows.getSchema().getStreams()) {
             List<Coverage> coverages = windows.listCoverages(stream.id()).stream()
                     .filter(Coverage::isBackfilling)
                     .toList();
             if (!coverages.isEmpty()) {
-                return new BackfillBatch(stream, coverages, logTime);
+                return new BackfillBatch(stream, coverages, progress);
             }
         }
         return null;
@@ -101,7 +103,7 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                 loggedEnd = ScanPosition.afterEvent(eventKeys.get(index - 1));
                 break;
             }
-            EventRecord event = EventRecord.findRetained(stream, stored[index], timeMillis);
+            EventRecord event = EventRecord.findRetained(stream, stored[index], horizon.getTime(timeMillis));
             if (event != null && !event.isRejected()) {
                 entry.writeBoolean(true).writeSizedBytes(eventKeys.get(index)).writeSizedBytes(event.array());
             }

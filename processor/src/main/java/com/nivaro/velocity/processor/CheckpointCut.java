@@ -29,7 +29,7 @@ public record CheckpointCut(
             long windowExpiryTime,
             long logTime,
             Supplier<byte[]> metadataEncoder) {
-        this(records, windowChunks, windowExpiryTime, logTime, metadataEncoder, new EventExpiry(List.of(), 0));
+        this(records, windowChunks, windowExpiryTime, logTime, metadataEncoder, new EventExpiry(List.of(), 0, false));
     }
 
     public byte[] encodeMetadata() {

@@ -39,6 +39,7 @@ record CheckpointMetadata(int partition, int partitionCount) {
         components.inbox().writeCheckpoint(metadata);
         components.inbox().getLossDetector().writeCheckpoint(metadata);
         components.lineage().writeCheckpoint(metadata);
+        new TimeSteps(components).writeCheckpoint(metadata);
         List<DeltaQueue> queues = components.outbox().createSnapshot();
         return () -> {
             ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
@@ -80,6 +81,7 @@ record CheckpointMetadata(int partition, int partitionCount) {
             components.inbox().getLossDetector().restoreCheckpoint(metadata);
             components.lineage().restoreCheckpoint(metadata);
         }
+        new TimeSteps(components).restoreCheckpoint(metadata, isReleased);
         components.outbox().restoreCheckpoint(metadata);
         metadata.requireEnd();
     }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.FirstLastTable;
+import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowKey;
 import com.nivaro.velocity.processor.window.WindowSpec;
@@ -145,7 +146,13 @@ final class ColumnStore implements AutoCloseable {
         return selected;
     }
 
-    /** Returns the time of the loaded results, if any column has a table. */
+    TableClock getClock(int column) {
+        return column < replayedCount
+                ? store.getClock(columns.get(column).window())
+                : tables[column - replayedCount].table.getClock();
+    }
+
+    /** Returns the time of the loaded results. */
     long getResultTime() {
         return resultTime;
     }
@@ -165,6 +172,9 @@ final class ColumnStore implements AutoCloseable {
             replayedValues[slotByColumn[column]] = event.getNumber(column);
         }
         addReplayedValues(key, array, time, logTime, loadsResults);
+        if (loadsResults) {
+            resultTime = logTime;
+        }
         if (tables.length == 0) {
             return;
         }

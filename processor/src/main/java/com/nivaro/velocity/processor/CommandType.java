@@ -56,6 +56,12 @@ enum CommandType {
     /** A repeated event with a decision: the sized outcome record, then the body of a {@link #DUPLICATE}. */
     GUARDED_DUPLICATE(32),
 
+    /**
+     * Sets log time, alone in its entry: the {@code var} time and, if that is earlier, each table's {@code var} completion
+     * time. A later time pauses the {@link RetentionHorizon}.
+     */
+    TIME_STEP(20),
+
     /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
     RESTORE(40),
 

@@ -161,6 +161,7 @@ final class EntryApplier {
                 decisions = new DecisionApplier(components.getSchema(), components, events);
             }
             case BACKFILL -> schemas.applyBackfill(command, new EventAggregator(components.getSchema(), components));
+            case TIME_STEP -> new TimeSteps(components).applyCommand(command);
             case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
             case FORK -> components.lineage().applyFork(command, components.feed());
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());

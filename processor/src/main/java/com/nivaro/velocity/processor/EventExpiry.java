@@ -7,9 +7,13 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Expires the events of streams that have a retention, and {@link FirstAnswers}. Bindings, outcomes and key state never expire. */
-record EventExpiry(List<StreamDefinition> streams, long logTime) implements RecordExpiry {
-    static RecordExpiry create(Schema schema, long logTime) {
-        return new EventExpiry(schema.hasRetention() ? schema.getStreams() : List.of(), logTime);
+record EventExpiry(List<StreamDefinition> streams, long logTime, boolean isRetentionShortened) implements RecordExpiry {
+    static RecordExpiry create(Schema schema, ApplyProgress progress) {
+        RetentionHorizon horizon = progress.getHorizon();
+        return new EventExpiry(
+                schema.hasRetention() ? schema.getStreams() : List.of(),
+                horizon.getTime(progress.getLogTime()),
+                horizon.takeShortening());
     }
 
     @Override

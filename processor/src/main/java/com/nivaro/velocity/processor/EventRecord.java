@@ -61,9 +61,9 @@ record EventRecord(
     }
 
     /** Decodes a stored value. An expired record is absent, whether or not this replica has deleted it yet. */
-    static @Nullable EventRecord findRetained(StreamDefinition stream, byte @Nullable [] value, long timeMillis) {
+    static @Nullable EventRecord findRetained(StreamDefinition stream, byte @Nullable [] value, long horizonTime) {
         EventRecord event = value == null ? null : decode(value);
-        return event == null || stream.isExpired(event.time(), timeMillis) ? null : event;
+        return event == null || stream.isExpired(event.time(), horizonTime) ? null : event;
     }
 
     /** Writes the part of a new record that precedes its fields. */

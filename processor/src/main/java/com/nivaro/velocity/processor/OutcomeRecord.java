@@ -48,6 +48,12 @@ final class OutcomeRecord {
         return Arrays.equals(readSentBody(value), body.array());
     }
 
+    static long getTime(byte[] value) {
+        ByteReader reader = openValue(value);
+        Position.read(reader, 0);
+        return reader.readVarLong();
+    }
+
     static int getStreamId(byte[] value) {
         return new ByteReader(readSentBody(value)).readVarInt();
     }

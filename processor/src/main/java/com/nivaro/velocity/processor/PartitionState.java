@@ -92,9 +92,14 @@ public final class PartitionState implements AutoCloseable {
 
     /** Applies the committed entry that fills {@code payload} from {@code offset}. Each command takes one offset. */
     public void applyEntry(long epoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
-        long schemaRevision = getSchema().getRevision();
+        Schema previous = getSchema();
         applier.applyEntry(epoch, payload, offset, sink);
-        if (getSchema().getRevision() != schemaRevision) {
+        if (getSchema().getRevision() != previous.getRevision()) {
+            if (previous.getStreams().stream()
+                    .anyMatch(stream -> stream.retentionMillis()
+                            != getSchema().getStreams().get(stream.id()).retentionMillis())) {
+                components.progress().getHorizon().recordShortening();
+            }
             validator = new RequestValidator(metadata.partition(), metadata.partitionCount(), components);
             reads = new ReadRequests(validator, components);
         }
@@ -117,11 +122,13 @@ public final class PartitionState implements AutoCloseable {
      * command, and be logged before the next one.
      */
     public @Nullable BackfillBatch findBackfillBatch() {
-        return BackfillBatch.findNextBatch(components.windows(), getLogTime());
+        return BackfillBatch.findNextBatch(components.windows(), components.progress());
     }
 
     public SchemaReadiness getSchemaReadiness() {
-        return new SchemaProgressRead(components.windows()).getReadiness(getLogTime());
+        return new SchemaProgressRead(
+                        components.windows(), components.progress().getHorizon())
+                .getReadiness(getLogTime());
     }
 
     /** Returns the epoch of the last applied command. */
@@ -134,7 +141,20 @@ public final class PartitionState implements AutoCloseable {
         return components.progress().getOffset();
     }
 
-    /** Returns the highest log time of an applied entry. */
+    /**
+     * Writes a command that sets log time back to {@code time}, or that makes it jump ahead without expiring events.
+     * Every earlier entry must have been applied, and no write may be logged until this one is.
+     */
+    public void writeTimeStepCommand(long time, ByteWriter entry) {
+        new TimeSteps(components).writeCommand(time, entry);
+    }
+
+    /** Returns the time from which no aggregate lacks events because log time was set back. */
+    public long getRewindCompletionTime() {
+        return new TimeSteps(components).getCompletionTime();
+    }
+
+    /** Returns the highest log time of an applied entry, since the last {@link #writeTimeStepCommand}. */
     public long getLogTime() {
         return components.progress().getLogTime();
     }
@@ -230,7 +250,7 @@ public final class PartitionState implements AutoCloseable {
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
-                EventExpiry.create(getSchema(), getLogTime()));
+                EventExpiry.create(getSchema(), components.progress()));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */

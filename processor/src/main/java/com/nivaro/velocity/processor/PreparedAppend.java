@@ -15,7 +15,13 @@ import org.jspecify.annotations.Nullable;
  * @param time the time as sent, or {@link #NO_TIME}
  * @param excludesCurrent whether the answer has the aggregates from before the event
  */
-record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte[] fields, boolean excludesCurrent)
+record PreparedAppend(
+        StreamDefinition stream,
+        byte[] recordKey,
+        long time,
+        byte[] fields,
+        boolean excludesCurrent,
+        RetentionHorizon horizon)
         implements PreparedWrite {
     // The flags of the request and of the command.
     static final int FLAG_HAS_TIME = 1;
@@ -68,7 +74,7 @@ record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte
             return false;
         }
         EventRecord original = EventRecord.decode(stored[0]);
-        if (stream.isExpired(original.time(), timeMillis)) {
+        if (stream.isExpired(original.time(), horizon.getTime(timeMillis))) {
             if (time > original.conflictTime()) {
                 return false;
             }
@@ -92,7 +98,7 @@ record PreparedAppend(StreamDefinition stream, byte[] recordKey, long time, byte
     }
 
     private @Nullable String findTimeViolation(long timeMillis) {
-        if (stream.isExpired(time, timeMillis)) {
+        if (stream.isExpired(time, horizon.getTime(timeMillis))) {
             return time == NO_TIME
                     ? "time is required, because stream %s has a retention".formatted(stream.name())
                     : "time must be less than the retention of %d ms behind the cluster time"

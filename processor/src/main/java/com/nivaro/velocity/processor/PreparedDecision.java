@@ -47,7 +47,10 @@ record PreparedDecision(
             int prefixOffset = CommandType.DECIDE.beginCommand(entry);
             entry.writeSizedBytes(body.array());
             KeyStateUpdates.writeSnapshot(stream, progress, stored, entry);
-            EventRecord event = body.hasEvent() ? EventRecord.findRetained(stream, stored[1], timeMillis) : null;
+            EventRecord event = body.hasEvent()
+                    ? EventRecord.findRetained(
+                            stream, stored[1], progress.getHorizon().getTime(timeMillis))
+                    : null;
             if (event != null) {
                 entry.writeBytes(event.array());
             }

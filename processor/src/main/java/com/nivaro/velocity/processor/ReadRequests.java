@@ -39,7 +39,9 @@ final class ReadRequests {
             case READ_BINDING -> prepareBindingRead(body);
             case READ_OUTCOME -> prepareOutcomeRead(body);
             case READ_OUTCOME_FEED -> prepareFeedRead(body);
-            case READ_SCHEMA_PROGRESS -> new SchemaProgressRead(components.windows());
+            case READ_SCHEMA_PROGRESS ->
+                new SchemaProgressRead(
+                        components.windows(), components.progress().getHorizon());
             default -> throw new MalformedDataException("frame type %s is not a read".formatted(type));
         };
         body.requireEnd();
@@ -180,7 +182,8 @@ final class ReadRequests {
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             StreamDefinition stream = components.getSchema().getStreams().get(streamId);
-            EventRecord event = EventRecord.findRetained(stream, stored[0], asOf);
+            EventRecord event = EventRecord.findRetained(
+                    stream, stored[0], components.progress().getHorizon().getTime(asOf));
             if (event == null || event.isRejected()) {
                 answer.writeBoolean(false);
                 return;
@@ -229,7 +232,10 @@ final class ReadRequests {
             List<byte[]> page = new ArrayList<>();
             int pageBytes = 0;
             for (byte[] value : stored) {
-                if (value == null || pageBytes >= MAX_FEED_PAGE_BYTES) {
+                // Clients merge the pages of partitions by time, so a page ends where log time was set back.
+                if (value == null
+                        || pageBytes >= MAX_FEED_PAGE_BYTES
+                        || (!page.isEmpty() && OutcomeRecord.getTime(value) < OutcomeRecord.getTime(page.getLast()))) {
                     break;
                 }
                 page.add(value);

@@ -120,7 +120,8 @@ final class RequestValidator {
                 recordKey,
                 time,
                 Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()),
-                (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0);
+                (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0,
+                components.progress().getHorizon());
         return guard == null ? append : new PreparedGuardedAppend(append, guard, components.progress(), availability);
     }
 

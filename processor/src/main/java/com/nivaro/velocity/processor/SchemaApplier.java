@@ -92,8 +92,9 @@ final class SchemaApplier {
 
     /** Returns the time up to which the stream's retention may have deleted events. */
     private long findDeletedTime(StreamDefinition stream) {
-        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), progress.getLogTime())
-                ? progress.getLogTime() - stream.retentionMillis()
+        long horizonTime = progress.getHorizon().getTime(progress.getLogTime());
+        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), horizonTime)
+                ? horizonTime - stream.retentionMillis()
                 : EventStatistics.NO_TIME;
     }
 

@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@code READ_SCHEMA_PROGRESS}. Deltas report the coverage of secondary keys, so it waits for them. */
-record SchemaProgressRead(PartitionWindows windows) implements PreparedRead {
+record SchemaProgressRead(PartitionWindows windows, RetentionHorizon horizon) implements PreparedRead {
     @Override
     public byte[][] getRecordKeys() {
         return new byte[0][];
@@ -75,7 +75,7 @@ record SchemaProgressRead(PartitionWindows windows) implements PreparedRead {
     }
 
     private boolean hasDeletedEvents(StreamDefinition stream, long asOf) {
-        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), asOf);
+        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), horizon.getTime(asOf));
     }
 
     private SchemaProgress.Stream describeStream(int streamId, long asOf) {
