@@ -4,6 +4,7 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{job="velocity",instance="n1"}', values: 1x40 0x70}
+      - {series: 'velocity_waiting_for_cluster_map{instance="n1"}', values: 0x40 1x70}
       - {series: 'velocity_partitions{instance="n1"}', values: 1x40 1x70}
       - {series: 'velocity_replica_owner{instance="n1",partition="0"}', values: 1x40 0x70}
       - {series: 'velocity_replica_problem{instance="n1",partition="0"}', values: 0x40 1x70}
@@ -42,6 +43,7 @@ tests:
         eval_time: 105m
         exp_samples:
           - {labels: '{alertname="VelocityNodeDown"}', value: 1}
+          - {labels: '{alertname="VelocityNodeWithoutData"}', value: 1}
           - {labels: '{alertname="VelocityPartitionWithoutOwner"}', value: 1}
           - {labels: '{alertname="VelocityReplicaProblem"}', value: 1}
           - {labels: '{alertname="VelocityReplicaLagging"}', value: 1}

@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} does not answer scrapes."
+      - alert: VelocityNodeWithoutData
+        expr: velocity_waiting_for_cluster_map == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has no data, and reaches no node that has."
       - alert: VelocityPartitionWithoutOwner
         expr: (count(max by (partition) (velocity_replica_owner) == 1) or vector(0)) < max(velocity_partitions)
         for: 30s
