@@ -11,12 +11,15 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.config.TlsFiles;
+import com.nivaro.velocity.server.network.ClusterView;
 import com.nivaro.velocity.server.network.NodeHello;
+import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.testkit.cluster.LocalAuthority;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
@@ -232,7 +235,11 @@ final class TlsTest {
     /** Claims to be node 2, with a shard index that the real one does not use. Throws unless node 1 accepts. */
     private static void sendNodeHello(Socket socket, Hello.Role role) throws IOException {
         NodeConfig config = NodeConfig.load(cluster.getNode(2).getConfigFile());
-        NodeHello hello = new NodeHello(config, NodeIdentity.fromConfig(config).computeClusterFingerprint());
+        MetadataState state = new MetadataFile(config.dataDirectory().resolve("metadata"))
+                .readSnapshot()
+                .state();
+        NodeHello hello = new NodeHello(
+                config, NodeIdentity.fromConfig(config).computeClusterFingerprint(), new ClusterView(state, config));
         try (socket) {
             socket.getOutputStream()
                     .write(hello.createFrame(

@@ -152,7 +152,8 @@ final class ConnectionPool {
     long receiveSchema(ByteReader frame) {
         ClusterMetadata cluster = Objects.requireNonNull(metadata);
         long version = frame.readVarLong();
-        if (version > cluster.getSchema().version()) {
+        // The aggregates that are hashes can change within a version.
+        if (version >= cluster.getSchema().version()) {
             SchemaDescriptor schema = SchemaDescriptor.read(frame);
             cluster.updateHashings(StreamHashing.readAll(frame), version);
             cluster.updateSchema(schema.readDefaults(frame));

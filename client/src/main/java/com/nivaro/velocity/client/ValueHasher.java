@@ -70,7 +70,8 @@ final class ValueHasher {
     String formatAggregate(int keyIndex, int aggregateId, String text) {
         List<List<Integer>> idsByKey = hashAggregateIds;
         boolean isHash = keyIndex < idsByKey.size() && idsByKey.get(keyIndex).contains(aggregateId);
-        return isHash ? formatHash(text) : text;
+        // An answer can be from just before the aggregate was redefined.
+        return isHash && WIRE_HASH.matcher(text).matches() ? formatHash(text) : text;
     }
 
     /** Returns the text to send for a caller's {@code value}, which has the limits of a key. {@code label} names it. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.ResponseTarget;
 import com.nivaro.velocity.client.TokenTarget;
+import com.nivaro.velocity.client.UnroutedRequestTarget;
 import com.nivaro.velocity.processor.CheckpointMetadataTarget;
 import com.nivaro.velocity.processor.SchemaChangeTarget;
 import com.nivaro.velocity.processor.WindowChunkTarget;
@@ -40,6 +41,7 @@ public final class FuzzTargets {
             "SchemaChange",
             "SchemaText",
             "Token",
+            "UnroutedRequest",
             "WalRecovery",
             "WindowChunk");
 
@@ -85,6 +87,7 @@ public final class FuzzTargets {
             case "SchemaChange" -> new SchemaChangeTarget();
             case "SchemaText" -> new SchemaTextTarget();
             case "Token" -> new TokenTarget();
+            case "UnroutedRequest" -> new UnroutedRequestTarget();
             case "WalRecovery" -> new WalRecoveryTarget(directory);
             case "WindowChunk" -> new WindowChunkTarget();
             default -> throw new IllegalArgumentException("unknown target '%s'; expected %s".formatted(name, NAMES));

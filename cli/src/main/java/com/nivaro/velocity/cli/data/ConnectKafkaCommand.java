@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli.data;
 
 import com.nivaro.velocity.cli.common.ClusterOptions;
+import com.nivaro.velocity.cli.common.StandardOutput;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.ingest.EventFormat;
@@ -117,6 +118,8 @@ final class ConnectKafkaCommand implements Callable<Integer> {
             IngestSummary summary =
                     IngestSummary.createSince(startNanos, connector.runConnector(client, () -> isStopRequested));
             System.out.println(cluster.isJson() ? summary.createJson().toString() : summary.formatText());
+            // After SIGTERM, the shutdown hook exits before the check that follows every command.
+            StandardOutput.requireWritten("the summary is lost");
             IngestCounts counts = summary.counts();
             if (!isStopRequested && counts.rejectedCount() > 0 && counts.rejectedCount() == counts.getTotalCount()) {
                 throw new IllegalStateException("every record was rejected, and is in the topic " + deadLetterTopic);

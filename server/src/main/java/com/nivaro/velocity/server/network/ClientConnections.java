@@ -121,9 +121,9 @@ final class ClientConnections {
         sendToAllClients(FrameType.LAYOUT_CHANGED, writer -> layout.write(writer.writeVarLong(layout.getVersion())));
     }
 
-    /** A new stream brings roles and hash keys, which differ between callers. */
+    /** A new stream brings roles and hash keys, which differ between callers. A switch can redefine an aggregate. */
     void announceSchema(Schema newSchema) {
-        if (newSchema.getVersion() <= schema.getVersion()) {
+        if (newSchema.getRevision() <= schema.getRevision()) {
             return;
         }
         schema = newSchema;

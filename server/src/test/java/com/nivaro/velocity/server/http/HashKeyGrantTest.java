@@ -16,7 +16,10 @@ import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.StreamHashing;
 import com.nivaro.velocity.protocol.Welcome;
 import com.nivaro.velocity.server.InProcessCluster;
@@ -29,6 +32,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -54,7 +58,9 @@ class HashKeyGrantTest {
                   merchant_card: [merchant, card]
                 state: {blocked: {type: bool, default: false}}
                 aggregates:
-                  card: {count_5m: {function: count, window: 5m}}
+                  card:
+                    count_5m: {function: count, window: 5m}
+                    last_party: {function: last, field: merchant, window: 5m}
                   merchant: {last_card: {function: last, field: card, window: 5m}}
                   merchant_card: {count_5m: {function: count, window: 5m}}
                 decisions:
@@ -121,7 +127,7 @@ class HashKeyGrantTest {
     @ParameterizedTest
     @ValueSource(strings = {"4929173650817264", "5f0c1d7e-83a2-4c19-b6d0-72e94a1f3b58", "a card with text"})
     void nodeHashesAndRoutesEveryKindOfRequest(String card) throws IOException {
-        String merchant = "m" + card.length();
+        String merchant = "m" + card.hashCode();
         AppendResult first = keyless.append(
                 STREAM,
                 createEvent("e1", card, merchant).withDecision("authorize").withParameter("holder", HOLDER),
@@ -164,7 +170,28 @@ class HashKeyGrantTest {
         assertThat(hash).isEqualTo(outcome.key());
         assertThat(keyless.read(STREAM, "card", hash).aggregates().getLong("count_5m"))
                 .isEqualTo(2);
+
         assertNotStored(card, HOLDER);
+    }
+
+    @Test
+    void showsHashOnceAggregateIsRedefinedOverSensitiveField() {
+        keyless.append(STREAM, createEvent("e1", "4001", "redefined"));
+        assertThat(keyless.read(STREAM, "card", "4001").aggregates().getString("last_party"))
+                .isEqualTo("redefined");
+        Object holderHash = keyless.readEvent(STREAM, "4001", "e1", ReadOptions.DEFAULTS)
+                .event()
+                .fields()
+                .get("holder");
+
+        SchemaSource next = new SchemaSource(SCHEMA.replace("field: merchant", "field: holder"), true);
+        keyless.submitMetadataCommand(
+                new MetadataCommand.ApplySchema(1, "next.yaml", next, Set.of(SchemaRisk.values())), false);
+
+        InProcessCluster.waitUntil(
+                "the aggregate shows the hash",
+                () -> holderHash.equals(
+                        keyless.read(STREAM, "card", "4001").aggregates().getString("last_party")));
     }
 
     @Test
