@@ -71,4 +71,13 @@ public record ClusterStatus(
     public boolean isHealthy() {
         return problems.isEmpty();
     }
+
+    /** Returns the version of the schema that waits for its aggregates before it serves, or 0 if there is none. */
+    public long getPendingSchemaVersion() {
+        return nodes.stream()
+                .mapToLong(node -> node.counters().getOrDefault("pending_schema_version", 0L))
+                .filter(version -> version >= schemaVersion)
+                .max()
+                .orElse(0);
+    }
 }

@@ -43,6 +43,10 @@ public final class SchemaChanges {
         }
     }
 
+    public long getMemoryBytes() {
+        return changes.stream().mapToLong(Change::memoryBytes).sum();
+    }
+
     public List<Change> getChanges() {
         return List.copyOf(changes);
     }

@@ -49,6 +49,17 @@ public final class SchemaEffects {
         }
     }
 
+    /** Compares the memory of the new aggregates with what the fullest zone has left within its nodes' budgets. */
+    public void checkMemory(long requiredBytes, long freeBytes) {
+        if (requiredBytes > Math.max(0, freeBytes)) {
+            addEffect(
+                    SchemaRisk.MEMORY_SHORTAGE,
+                    "writes can be refused: the new aggregates need about %s KiB in each zone, and one has %s KiB of memory_budget left",
+                    requiredBytes >> 10,
+                    Math.max(0, freeBytes) >> 10);
+        }
+    }
+
     public List<Effect> getEffects() {
         return List.copyOf(effects);
     }

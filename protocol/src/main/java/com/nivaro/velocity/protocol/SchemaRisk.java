@@ -9,7 +9,9 @@ public enum SchemaRisk {
     /** The state of an aggregate would be freed, and the stream's retention keeps a backfill from restoring it. */
     AGGREGATE_LOSS,
     /** The version serves at once instead of being pending, so decisions are refused until its aggregates are complete. */
-    REFUSALS;
+    REFUSALS,
+    /** The new aggregates would exceed the memory budget, at which nodes refuse writes. Only the command estimates it. */
+    MEMORY_SHORTAGE;
 
     /** Returns the option of {@code velocity schema apply} that allows the effect. */
     public String getOptionName() {

@@ -171,7 +171,7 @@ final class Verification {
                     .formatted(silentIds, COMMAND);
         }
         if (!isDataLossAccepted && (lacksEvidence() || lacksSource)) {
-            return ("a majority of replicas have empty, damaged or unverifiable disks, so acknowledged writes may be lost; "
+            return ("a majority of replicas have empty or damaged disks, or unverifiable ones, so acknowledged writes may be lost; "
                             + "run %s on this node to continue from the best remaining log")
                     .formatted(COMMAND);
         }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.cli.common.ClientCommand;
+import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.SchemaChanges;
 import com.nivaro.velocity.processor.SchemaEffects;
@@ -23,6 +24,7 @@ import picocli.CommandLine.Option;
 abstract class SchemaChangeCommand extends ClientCommand {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
     private static final Duration PROGRESS_INTERVAL = Duration.ofSeconds(2);
+    private static final String BUDGET_COUNTER = "memory_budget_bytes";
 
     @Option(names = "--dry-run", description = "Print the changes, their effects and their memory, and make none.")
     private boolean isDryRun;
@@ -41,6 +43,11 @@ abstract class SchemaChangeCommand extends ClientCommand {
             description = "Switch at once. Decisions are refused until the aggregates that they read are complete.")
     private boolean allowsRefusals;
 
+    @Option(
+            names = "--allow-memory-shortage",
+            description = "Allow aggregates whose estimate exceeds the memory budget.")
+    private boolean allowsMemoryShortage;
+
     /** Makes {@code source} the version after that of {@code state}, unless it would change nothing. */
     final Output changeSchema(VelocityClient client, SchemaState state, SchemaSource source, String sourceName) {
         Schema current = state.latest();
@@ -54,7 +61,11 @@ abstract class SchemaChangeCommand extends ClientCommand {
         SchemaReport report = new SchemaReport(isNew ? next.getVersion() : current.getVersion());
         if (isNew) {
             SchemaEffects effects = new SchemaEffects(current, next, listAllowedRisks(), state.partitions());
-            report.addChanges(new SchemaChanges(current, next, state.partitions()), effects);
+            SchemaChanges changes = new SchemaChanges(current, next, state.partitions());
+            if (changes.getMemoryBytes() > 0) {
+                effects.checkMemory(changes.getMemoryBytes(), findFreeMemoryBytes(client.getStatus()));
+            }
+            report.addChanges(changes, effects);
             try {
                 effects.requireAllowed();
             } catch (VelocityException refusal) {
@@ -83,6 +94,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
                     case INCOMPLETE_AGGREGATES -> allowsIncompleteAggregates;
                     case AGGREGATE_LOSS -> allowsAggregateLoss;
                     case REFUSALS -> allowsRefusals;
+                    case MEMORY_SHORTAGE -> allowsMemoryShortage;
                 })
                 .collect(Collectors.toSet());
     }
@@ -105,6 +117,19 @@ abstract class SchemaChangeCommand extends ClientCommand {
             SchemaCommand.printMistake(mistake, isJson());
             throw mistake;
         }
+    }
+
+    /** Returns the unused memory budget of the fullest zone whose nodes all answered. */
+    private static long findFreeMemoryBytes(ClusterStatus status) {
+        return status.nodes().stream().collect(Collectors.groupingBy(ClusterStatus.Node::zone)).values().stream()
+                .filter(nodes -> nodes.stream().allMatch(node -> node.counters().containsKey(BUDGET_COUNTER)))
+                .mapToLong(nodes -> nodes.stream()
+                        .map(ClusterStatus.Node::counters)
+                        .mapToLong(counters -> counters.getOrDefault(BUDGET_COUNTER, 0L)
+                                - counters.getOrDefault("native_memory_bytes", 0L))
+                        .sum())
+                .min()
+                .orElse(Long.MAX_VALUE);
     }
 
     /** Only a report from after every backfill has ended reflects all their deltas. */

@@ -48,9 +48,7 @@ final class SchemaReport {
     }
 
     void addChanges(SchemaChanges changes, SchemaEffects effects) {
-        long memoryBytes = changes.getChanges().stream()
-                .mapToLong(SchemaChanges.Change::memoryBytes)
-                .sum();
+        long memoryBytes = changes.getMemoryBytes();
         text.append(describeChanges(changes, true, json));
         text.append("estimated new memory in each zone: %s\n".formatted(formatMemory(memoryBytes)));
         ArrayNode array = json.put("estimated_memory_bytes", memoryBytes).putArray("effects");

@@ -24,6 +24,10 @@ public final class StatusCommand extends ClientCommand {
                         .map(problem -> "problem: " + problem + "\n")
                         .collect(Collectors.joining());
         String heading = "cluster %s, schema version %d%n".formatted(status.clusterId(), status.schemaVersion());
+        if (status.getPendingSchemaVersion() > 0) {
+            heading += "schema version %s is pending; `velocity schema show` lists what it waits for%n"
+                    .formatted(status.getPendingSchemaVersion());
+        }
         return new Output(
                 ResultJson.toJson(status),
                 String.join(

@@ -220,6 +220,7 @@ public final class ResultJson {
         json.writeStringProperty("cluster_id", status.clusterId().toString())
                 .writeBooleanProperty("healthy", status.isHealthy())
                 .writeNumberProperty("schema_version", status.schemaVersion())
+                .writeNumberProperty("pending_schema_version", status.getPendingSchemaVersion())
                 .writeNumberProperty("layout_version", status.layoutVersion());
         writeMember(json, "problems", status.problems());
         writeMember(json, "nodes", status.nodes());

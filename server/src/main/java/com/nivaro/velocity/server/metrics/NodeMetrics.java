@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.metrics;
 import com.nivaro.velocity.client.SchemaProblems;
 import com.nivaro.velocity.engine.Operation;
 import com.nivaro.velocity.engine.ShardGauges;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -123,6 +124,12 @@ public final class NodeMetrics {
                 "velocity_schema_defects",
                 "Rules of the schema that release 0.1.0 accepted, and that do not mean what they say.",
                 countSchemaDefects());
+        Schema schema = context.view().getSchema();
+        builder.addGauge("velocity_schema_version", "Latest version of the schema on this node.", schema.getVersion());
+        builder.addGauge(
+                "velocity_schema_pending",
+                "1 while that version waits for its aggregates, and an earlier one serves.",
+                schema.isPending() ? 1 : 0);
         builder.addGauge("velocity_partitions", "Partitions of the cluster.", layout.getPartitionCount());
         builder.addGauge(
                 "velocity_moves_running",

@@ -605,11 +605,14 @@ components:
     Status:
       type: object
       required: [cluster_id, healthy, schema_version, layout_version, problems, nodes, partitions, metadata_group, moves,
-        planned_move_count]
+        planned_move_count, pending_schema_version]
       properties:
         cluster_id: {type: string, format: uuid}
         healthy: {type: boolean}
         schema_version: {$ref: "#/components/schemas/Count"}
+        pending_schema_version:
+          $ref: "#/components/schemas/Count"
+          description: The version that waits for its aggregates before it serves, or 0.
         layout_version: {$ref: "#/components/schemas/Count"}
         problems: {type: array, items: {type: string}}
         nodes: {type: array, items: {$ref: "#/components/schemas/NodeStatus"}}

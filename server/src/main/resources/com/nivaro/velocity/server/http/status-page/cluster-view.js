@@ -12,7 +12,8 @@ function renderCluster(status) {
   const zones = [...Map.groupBy(status.nodes, node => node.zone)].sort(([first], [second]) => first.localeCompare(second));
   getElement("identity").textContent =
     `Cluster ${status.cluster_id.slice(0, 8)} · ${status.nodes.length} nodes · ${status.partitions.length} partitions`
-    + ` · schema version ${status.schema_version} · seen from ${location.host}`;
+    + ` · schema version ${status.schema_version}${status.pending_schema_version > 0 ? " (pending)" : ""}`
+    + ` · seen from ${location.host}`;
   renderList("problems", status.problems);
   renderList("moves", describeMoves(status));
   getElement("traffic").replaceChildren(...TRAFFIC_KINDS.map(kind => createTrafficPanel(kind, status.nodes)));
