@@ -2,6 +2,7 @@ package com.nivaro.velocity.raft;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -12,8 +13,12 @@ final class CheckpointSources {
     /** An interrupted copy resumes, and a source needs a moment for its checkpoint, so each is tried for a while. */
     private static final int FAILURES_PER_SOURCE = 10;
 
+    /** A fetch that fails after this long has probably timed out, as when the disk of a responsive source hangs. */
+    private static final long SLOW_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(20);
+
     private final ReplicaContext context;
     private int failureCount;
+    private long fetchStartNanos;
 
     CheckpointSources(ReplicaContext context) {
         this.context = context;
@@ -22,13 +27,14 @@ final class CheckpointSources {
     /** Starts a fetch, unless one is running, because {@code peerId} lacks the entries up to {@code missingIndex}. */
     void startFetch(int peerId, long missingIndex) {
         if (context.checkpoints.canStartFetch(context.activeNanos)) {
+            fetchStartNanos = context.activeNanos;
             context.checkpoints.startFetch(
                     context.getOwnMask() == 0 ? selectLearnerSource(peerId) : peerId, missingIndex);
         }
     }
 
     void recordFailure() {
-        failureCount++;
+        failureCount += context.activeNanos - fetchStartNanos < SLOW_FAILURE_NANOS ? 1 : FAILURES_PER_SOURCE / 2;
     }
 
     private int selectLearnerSource(int peerId) {

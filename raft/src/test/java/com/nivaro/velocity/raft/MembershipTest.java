@@ -99,8 +99,26 @@ class MembershipTest {
         assertThat(findCheckpointSource(false)).isEqualTo(1);
     }
 
-    /** Returns the node from which an empty learner fetches. All links are writable, as that to a paused process is. */
+    @Test
+    void leavesAResponsiveCheckpointSourceAfterTwoTimeouts() {
+        TestGroup group = startFetchingLearner(true);
+        TestNode learner = group.getNode(3);
+        for (int timeoutCount = 0; timeoutCount < 2; timeoutCount++) {
+            assertThat(learner.fetchSourceId).isEqualTo(2);
+            group.runForMillis(30_000);
+            learner.fetchSourceId = 0;
+            learner.replica.onCheckpointFetchFailed(group.nowNanos);
+            group.waitUntil(() -> learner.fetchSourceId != 0);
+        }
+        assertThat(learner.fetchSourceId).isEqualTo(1);
+    }
+
     private static int findCheckpointSource(boolean isFollowerReachable) {
+        return startFetchingLearner(isFollowerReachable).getNode(3).fetchSourceId;
+    }
+
+    /** Node 3 is an empty learner. All links are writable, as that to a paused process is. */
+    private static TestGroup startFetchingLearner(boolean isFollowerReachable) {
         TestGroup group = startGroupWithLearner();
         group.getNode(3).isRunning = false;
         for (TestNode voter : group.nodes.subList(0, 2)) {
@@ -111,7 +129,7 @@ class MembershipTest {
         learner.isPeerReachable = nodeId -> nodeId != 2 || isFollowerReachable;
         learner.startWithEmptyDisk();
         group.waitUntil(() -> learner.fetchSourceId != 0);
-        return learner.fetchSourceId;
+        return group;
     }
 
     /** Returns voters 1 and 2, and the verified learner 3. */

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.server.backup;
 
+import com.nivaro.velocity.processor.schema.Schema;
+import java.util.Comparator;
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
@@ -118,7 +120,8 @@ public final class BackupRun {
     private BackupCatalog attemptBackup() throws IOException, InterruptedException {
         ClusterStatus status = getResult(client.getStatusAsync(STATUS_TIMEOUT));
         ClusterLayout layout = client.getLayout();
-        List<Integer> nodeIds = sources.chooseNodes(status, layout.getPartitionCount(), target.readSources());
+        List<Integer> nodeIds =
+                sources.chooseNodes(status.partitions().subList(0, layout.getPartitionCount()), target.readSources());
         BackupTicket ticket = new BackupTicket(RANDOM.nextLong(), RANDOM.nextLong());
         runStep(ticket, BackupStep.PREPARE, nodeIds);
         runStep(ticket, BackupStep.BEGIN, nodeIds);
@@ -145,10 +148,20 @@ public final class BackupRun {
                 layout.getClusterId(),
                 target.findNextSequence(),
                 cutTime,
-                results.getFirst().settings(),
+                findNewestSettings(results),
                 results.stream().map(BackupReceiver.Result::files).toList());
         target.commitBackup(catalog);
         return catalog;
+    }
+
+    /** A node's copy of the metadata can lag behind the schema that another node's partition has applied. */
+    private static byte[] findNewestSettings(List<BackupReceiver.Result> results) {
+        return results.stream()
+                .map(result -> BackupSettings.decode(result.settings()))
+                .distinct()
+                .max(Comparator.comparingLong(settings -> Schema.parseHistory(settings.schemas()).getRevision()))
+                .orElseThrow()
+                .encode();
     }
 
     private long runStep(BackupTicket ticket, BackupStep step, List<Integer> nodeIds)

@@ -33,11 +33,11 @@ final class BackupSources {
      * Returns a node id for each partition, among those that have failed least. The previous source is best, because
      * replicas share no files. Otherwise it is a follower, on the node with the fewest partitions so far.
      */
-    synchronized List<Integer> chooseNodes(ClusterStatus status, int partitionCount, List<Integer> previousNodeIds)
+    synchronized List<Integer> chooseNodes(List<ClusterStatus.Partition> partitions, List<Integer> previousNodeIds)
             throws IOException {
         List<Integer> nodeIds = new ArrayList<>();
         Map<Integer, Integer> partitionCountByNodeId = new HashMap<>();
-        for (ClusterStatus.Partition partition : status.partitions().subList(0, partitionCount)) {
+        for (ClusterStatus.Partition partition : partitions) {
             int previousNodeId = partition.partition() < previousNodeIds.size()
                     ? previousNodeIds.get(partition.partition())
                     : NodeAddress.NO_NODE;

@@ -7,6 +7,7 @@ import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeHello;
 import com.nivaro.velocity.server.network.NodeSocket;
+import com.nivaro.velocity.server.network.PeerWatchdog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -59,7 +60,8 @@ public final class CheckpointTransfers {
         }
         LOGGER.info("fetching a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
 
-        try (SocketChannel channel = SocketChannel.open()) {
+        try (SocketChannel channel = SocketChannel.open();
+                var _ = new PeerWatchdog(context.peerMonitor(), sourceNodeId, channel)) {
             Socket socket = NodeSocket.connectChannel(
                     channel,
                     address,

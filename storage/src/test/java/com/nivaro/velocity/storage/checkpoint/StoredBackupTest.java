@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
@@ -10,6 +11,7 @@ import com.nivaro.velocity.storage.backup.BackupFile;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.backup.BackupSnapshot;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
@@ -44,6 +46,45 @@ final class StoredBackupTest {
             Path file = fixture.findFiles(nameRegex).getLast();
             StoreFixture.flipByte(file, Math.floorMod(offset, Files.size(file)));
             assertThatThrownBy(() -> scrubber.scrubStore(fixture.store)).isInstanceOf(DamagedStoreException.class);
+        }
+    }
+
+    @Test
+    void findsEveryChangeOfATableThatItsFullVerificationFinds() throws IOException {
+        try (StoreFixture fixture = createStore()) {
+            Path table = fixture.findFiles(".*\\.sst").getLast();
+            List<Long> missedOffsets = new ArrayList<>();
+            for (long offset = 0; offset < Files.size(table); offset += 17) {
+                StoreFixture.flipByte(table, offset);
+                if (catchThrowable(() -> FileVerifier.verifyFile(table, "1.sst")) != null
+                        && catchThrowable(() -> new StoreScrubber(1L << 40).scrubStore(fixture.store)) == null) {
+                    missedOffsets.add(offset);
+                }
+                StoreFixture.flipByte(table, offset);
+            }
+            assertThat(missedOffsets).isEmpty();
+        }
+    }
+
+    @Test
+    void reportsTheDeletionOfADirectoryThatIsBeingListedAsAnIoException() throws Exception {
+        for (int attempt = 0; attempt < 20; attempt++) {
+            Path snapshot = Files.createDirectory(directory.resolve("outgoing"));
+            for (int index = 0; index < 100; index++) {
+                Files.createFile(snapshot.resolve("window-" + index));
+            }
+            try (ExecutorService deleter = Executors.newSingleThreadExecutor()) {
+                var _ = deleter.submit(() -> {
+                    Directories.deleteRecursively(snapshot);
+                    return true;
+                });
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                TransferFile.listFiles(snapshot);
+                            }
+                        })
+                        .isInstanceOf(IOException.class);
+            }
         }
     }
 
