@@ -56,6 +56,9 @@ Verification skipped RocksDB's `MANIFEST` and `CURRENT`, and the catalog's check
 RocksDB's format, so the checkpoint is opened read-only through symbolic links instead. That alone is not enough, because RocksDB can take damage at the end of the
 file for an interrupted write; the sequence number of the last ingested file is compared too.
 
+The scrub still misses a table's filter blocks: flipping every 11th byte of a small table showed three offsets that only RocksDB's unpaced verification finds.
+Opening the table with a filter policy did not help. Backups and transfers verify those blocks.
+
 A backup retried a node with a frozen disk for minutes, because that replica still reports itself as current. A step now has 15 s, which doubles after each
 timeout, and the replicas that missed it rank last. Switching after every failure was rejected: replicas share no files, so a restart would cost a full copy.
 

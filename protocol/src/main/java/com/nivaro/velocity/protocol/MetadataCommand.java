@@ -22,6 +22,7 @@ public sealed interface MetadataCommand {
                         reader.hasRemaining()
                                 ? Set.copyOf(reader.readList(input -> input.readEnum(SchemaRisk.class)))
                                 : Set.of());
+            case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
             default -> throw new MalformedDataException("unknown metadata command %d".formatted(code));
         };
     }
@@ -78,6 +79,16 @@ public sealed interface MetadataCommand {
         public String toString() {
             return "ApplySchema[baseVersion=%d, backfills=%b, allowedRisks=%s]"
                     .formatted(baseVersion, source.backfills(), allowedRisks);
+        }
+    }
+
+    /** Records a complete backup, so that the cluster can report its age. */
+    record RecordBackup(LastBackup backup) implements MetadataCommand {
+        private static final int CODE = 10;
+
+        @Override
+        public void write(ByteWriter writer) {
+            backup.write(writer.writeByte(CODE));
         }
     }
 }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.protocol;
 
 import java.util.List;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Everything that the metadata group has agreed on. Immutable.
@@ -11,6 +12,7 @@ import java.util.stream.Collectors;
  * @param plan the moves that remain after those that {@code layout} shows in progress
  * @param removedNodeIds never used again, so that a removed node cannot return with its old data
  * @param schemas every version of the schema, oldest first
+ * @param lastBackup null before the first backup; it is then absent from the encoding, which must end its buffer
  */
 public record MetadataState(
         long version,
@@ -18,14 +20,15 @@ public record MetadataState(
         ClusterLayout layout,
         List<PlannedMove> plan,
         List<Integer> removedNodeIds,
-        List<SchemaSource> schemas) {
+        List<SchemaSource> schemas,
+        @Nullable LastBackup lastBackup) {
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
         int founderChecksum = layout.getNodes().stream()
                 .map(node -> node.id() + ":" + node.zone())
                 .collect(Collectors.joining(","))
                 .hashCode();
         return new MetadataState(
-                1, founderChecksum, layout, List.of(), List.of(), List.of(new SchemaSource(schemaText, false)));
+                1, founderChecksum, layout, List.of(), List.of(), List.of(new SchemaSource(schemaText, false)), null);
     }
 
     public static MetadataState read(ByteReader reader) {
@@ -35,7 +38,8 @@ public record MetadataState(
                 ClusterLayout.read(reader),
                 reader.readList(PlannedMove::read),
                 reader.readList(ByteReader::readVarInt),
-                reader.readList(SchemaSource::read));
+                reader.readList(SchemaSource::read),
+                reader.hasRemaining() ? LastBackup.read(reader) : null);
         if (state.schemas.isEmpty()) {
             throw new MalformedDataException("the metadata has no schema");
         }
@@ -54,6 +58,9 @@ public record MetadataState(
         writer.writeList(plan, PlannedMove::write)
                 .writeList(removedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId))
                 .writeList(schemas, SchemaSource::write);
+        if (lastBackup != null) {
+            lastBackup.write(writer);
+        }
     }
 
     /** Returns the number of moves that are planned or in progress. */
@@ -63,22 +70,28 @@ public record MetadataState(
     }
 
     public MetadataState withVersion(long newVersion) {
-        return new MetadataState(newVersion, founderChecksum, layout, plan, removedNodeIds, schemas);
+        return new MetadataState(newVersion, founderChecksum, layout, plan, removedNodeIds, schemas, lastBackup);
     }
 
     public MetadataState withFounderChecksum(int checksum) {
-        return new MetadataState(version, checksum, layout, plan, removedNodeIds, schemas);
+        return new MetadataState(version, checksum, layout, plan, removedNodeIds, schemas, lastBackup);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
-        return new MetadataState(version, founderChecksum, newLayout, List.copyOf(newPlan), removedNodeIds, schemas);
+        return new MetadataState(
+                version, founderChecksum, newLayout, List.copyOf(newPlan), removedNodeIds, schemas, lastBackup);
     }
 
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
-        return new MetadataState(version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemas);
+        return new MetadataState(version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemas, lastBackup);
     }
 
     public MetadataState withSchemas(List<SchemaSource> newSchemas) {
-        return new MetadataState(version, founderChecksum, layout, plan, removedNodeIds, List.copyOf(newSchemas));
+        return new MetadataState(
+                version, founderChecksum, layout, plan, removedNodeIds, List.copyOf(newSchemas), lastBackup);
+    }
+
+    public MetadataState withLastBackup(LastBackup backup) {
+        return new MetadataState(version, founderChecksum, layout, plan, removedNodeIds, schemas, backup);
     }
 }

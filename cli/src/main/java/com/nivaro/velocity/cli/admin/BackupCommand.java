@@ -39,6 +39,12 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(names = "--rate", paramLabel = "MIB_PER_S", description = "From each node (default: 64).")
     private int mebibytesPerSecond = 64;
 
+    @Option(
+            names = "--max-age",
+            paramLabel = "DURATION",
+            description = "Report a status problem if no backup follows within this time; 0s for never (default: 26h).")
+    private Duration maxAge = BackupRun.Options.DEFAULT_MAX_AGE;
+
     @Parameters(paramLabel = "TARGET", arity = "0..1", description = "A directory, which is created if absent.")
     private @Nullable Path target;
 
@@ -68,8 +74,8 @@ public final class BackupCommand implements Callable<Integer> {
         if (mebibytesPerSecond < 1) {
             throw new IllegalArgumentException("rate=%d must be at least 1".formatted(mebibytesPerSecond));
         }
-        var options =
-                new BackupRun.Options(cluster.createClientTls(), (long) mebibytesPerSecond << 20, System.err::println);
+        var options = new BackupRun.Options(
+                cluster.createClientTls(), (long) mebibytesPerSecond << 20, maxAge, System.err::println);
         try (VelocityClient client = cluster.connectClient(Duration.ofSeconds(10))) {
             BackupRun.Result result = new BackupRun(client, target, options).takeBackup();
             printResult(

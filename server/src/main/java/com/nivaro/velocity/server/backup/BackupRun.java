@@ -1,14 +1,15 @@
 package com.nivaro.velocity.server.backup;
 
-import com.nivaro.velocity.processor.schema.Schema;
-import java.util.Comparator;
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.BackupStep;
 import com.nivaro.velocity.protocol.BackupTicket;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.LastBackup;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
@@ -21,6 +22,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -57,9 +59,18 @@ public final class BackupRun {
      * The settings of a run.
      *
      * @param bytesPerSecond the limit for each node
+     * @param maxAge the cluster reports a problem if no further backup follows within this time; zero disables that
      * @param progressListener receives messages for an operator
      */
-    public record Options(@Nullable ClientTls tls, long bytesPerSecond, Consumer<String> progressListener) {}
+    public record Options(
+            @Nullable ClientTls tls, long bytesPerSecond, Duration maxAge, Consumer<String> progressListener) {
+        /** A daily backup may be two hours late. */
+        public static final Duration DEFAULT_MAX_AGE = Duration.ofHours(26);
+
+        public Options(@Nullable ClientTls tls, long bytesPerSecond, Consumer<String> progressListener) {
+            this(tls, bytesPerSecond, DEFAULT_MAX_AGE, progressListener);
+        }
+    }
 
     /** A complete backup, and the bytes that were copied for it. */
     public record Result(BackupSummary backup, long copiedBytes) {}
@@ -151,7 +162,20 @@ public final class BackupRun {
                 findNewestSettings(results),
                 results.stream().map(BackupReceiver.Result::files).toList());
         target.commitBackup(catalog);
+        reportBackup(cutTime);
         return catalog;
+    }
+
+    /** The backup is complete even if the metadata group cannot record it. */
+    private void reportBackup(Instant cutTime) {
+        try {
+            var backup = new LastBackup(cutTime.toEpochMilli(), options.maxAge().toMillis());
+            client.submitMetadataCommand(new MetadataCommand.RecordBackup(backup), false);
+        } catch (VelocityException failure) {
+            options.progressListener()
+                    .accept("warning: the cluster may go on reporting the age of the previous backup: "
+                            + failure.getMessage());
+        }
     }
 
     /** A node's copy of the metadata can lag behind the schema that another node's partition has applied. */
@@ -159,7 +183,8 @@ public final class BackupRun {
         return results.stream()
                 .map(result -> BackupSettings.decode(result.settings()))
                 .distinct()
-                .max(Comparator.comparingLong(settings -> Schema.parseHistory(settings.schemas()).getRevision()))
+                .max(Comparator.comparingLong(
+                        settings -> Schema.parseHistory(settings.schemas()).getRevision()))
                 .orElseThrow()
                 .encode();
     }

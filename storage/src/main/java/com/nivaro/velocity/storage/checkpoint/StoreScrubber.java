@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import org.rocksdb.BlockBasedTableConfig;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.DirectFiles;
@@ -81,9 +80,7 @@ public final class StoreScrubber {
 
     /** Iterates over the records, because RocksDB's own verification cannot be paced from Java. */
     private void scrubTable(Path path, boolean usesDirectIo) throws IOException {
-        // With a filter policy, opening the table reads and verifies its filter blocks.
-        try (var filterPolicy = new org.rocksdb.BloomFilter();
-                var options = new Options().setTableFormatConfig(new BlockBasedTableConfig().setFilterPolicy(filterPolicy));
+        try (var options = new Options();
                 var readOptions = new ReadOptions();
                 var reader = new SstFileReader(options.setUseDirectReads(usesDirectIo))) {
             reader.open(path.toString());

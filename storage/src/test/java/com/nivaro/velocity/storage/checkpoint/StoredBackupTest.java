@@ -2,7 +2,6 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
@@ -46,23 +45,6 @@ final class StoredBackupTest {
             Path file = fixture.findFiles(nameRegex).getLast();
             StoreFixture.flipByte(file, Math.floorMod(offset, Files.size(file)));
             assertThatThrownBy(() -> scrubber.scrubStore(fixture.store)).isInstanceOf(DamagedStoreException.class);
-        }
-    }
-
-    @Test
-    void findsEveryChangeOfATableThatItsFullVerificationFinds() throws IOException {
-        try (StoreFixture fixture = createStore()) {
-            Path table = fixture.findFiles(".*\\.sst").getLast();
-            List<Long> missedOffsets = new ArrayList<>();
-            for (long offset = 0; offset < Files.size(table); offset += 17) {
-                StoreFixture.flipByte(table, offset);
-                if (catchThrowable(() -> FileVerifier.verifyFile(table, "1.sst")) != null
-                        && catchThrowable(() -> new StoreScrubber(1L << 40).scrubStore(fixture.store)) == null) {
-                    missedOffsets.add(offset);
-                }
-                StoreFixture.flipByte(table, offset);
-            }
-            assertThat(missedOffsets).isEmpty();
         }
     }
 

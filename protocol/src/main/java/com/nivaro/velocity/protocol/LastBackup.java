@@ -1,0 +1,28 @@
+package com.nivaro.velocity.protocol;
+
+import java.util.Map;
+
+/**
+ * What the cluster knows about its newest backup.
+ *
+ * @param maxAgeMillis the age at which the next one is overdue, or 0 if none is expected
+ */
+public record LastBackup(long cutTimeMillis, long maxAgeMillis) {
+    /** The names of a node's counters. They are absent before the first backup. */
+    public static final String AGE_SECONDS = "backup_age_seconds";
+
+    public static final String MAX_AGE_SECONDS = "backup_max_age_seconds";
+
+    public static LastBackup read(ByteReader reader) {
+        return new LastBackup(reader.readVarLong(), reader.readVarLong());
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeVarLong(cutTimeMillis).writeVarLong(maxAgeMillis);
+    }
+
+    public void addCounters(long nowMillis, Map<String, Long> counters) {
+        counters.put(AGE_SECONDS, Math.max(0, nowMillis - cutTimeMillis) / 1000);
+        counters.put(MAX_AGE_SECONDS, Math.max(0, maxAgeMillis + 999) / 1000);
+    }
+}
