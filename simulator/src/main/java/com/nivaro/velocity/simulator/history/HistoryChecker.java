@@ -12,6 +12,7 @@ import static com.nivaro.velocity.simulator.history.Invariant.P5_TOKEN_IS_REFLEC
 import static com.nivaro.velocity.simulator.history.Invariant.P6_REAL_TIME_ORDER;
 import static com.nivaro.velocity.simulator.history.Invariant.P6_STALENESS_BOUND;
 
+import com.nivaro.velocity.checker.AnswerRules;
 import com.nivaro.velocity.checker.ExcludingAnswer;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
@@ -169,8 +170,8 @@ public final class HistoryChecker {
         ReadHeader header = answer.header();
         Position position = header.position();
         P6_STALENESS_BOUND.check(
-                header.stalenessMillis() <= read.bounds().maxStalenessMillis()
-                        && (read.bounds().maxStalenessMillis() > 0 || !header.isStale()),
+                AnswerRules.isWithinStalenessBound(
+                        read.bounds().maxStalenessMillis(), header.isStale(), header.stalenessMillis()),
                 "staleness exceeds the request's bound",
                 exchange);
         Invariant freshness = header.isStale() ? P6_STALENESS_BOUND : P6_REAL_TIME_ORDER;
@@ -179,7 +180,10 @@ public final class HistoryChecker {
                         - (header.stalenessMillis() + clocks.getStalenessErrorMillis(exchange.nodeId())) * MILLISECOND
                 : exchange.sentNanos();
         P4_AT_OR_AFTER_MIN_POSITION.check(
-                position.offset() >= getMinOffset(read, position.partition()), "min_position is not reached", exchange);
+                read.bounds().minPositions().stream()
+                        .noneMatch(minimum -> AnswerRules.precedesMinimum(position, minimum)),
+                "min_position is not reached",
+                exchange);
         if (read instanceof ReadAggregates request && request.isMerchant()) {
             checkMerchantRead(request, (Aggregates) answer, freshness, freshNanos, exchange);
             return;

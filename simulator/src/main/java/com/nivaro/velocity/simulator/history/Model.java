@@ -6,6 +6,7 @@ import static com.nivaro.velocity.simulator.history.Invariant.P1_REFUNDS_WITHIN_
 import static com.nivaro.velocity.simulator.history.Invariant.P3_ACKNOWLEDGED_IS_STORED;
 import static com.nivaro.velocity.simulator.history.Invariant.P4_ONE_HISTORY_PER_PARTITION;
 
+import com.nivaro.velocity.checker.AnswerRules;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
@@ -209,7 +210,7 @@ final class Model {
         boolean isExpected;
         if (before == null) {
             isExpected = !outcome.isApproved() && outcome.reason().equals("event_not_found");
-        } else if (before.refunded() + amount > before.amount()) {
+        } else if (!AnswerRules.isRefundable(before.amount(), before.refunded(), amount)) {
             isExpected = !outcome.isApproved() && outcome.reason().equals("exceeds_refundable_amount");
         } else {
             isExpected = outcome.isApproved() && outcome.refunded() == before.refunded() + amount;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.history;
 
+import com.nivaro.velocity.checker.AnswerRules;
 import com.nivaro.velocity.protocol.Position;
 import java.util.concurrent.TimeUnit;
 
@@ -84,14 +85,12 @@ final class OrderChecker {
     /** Checks an answer against what its own request asked for. */
     void checkBounds(AnswerTable answers, int row) {
         AggregateAnswer answer = answers.getAnswer(row);
-        if (answer.stalenessMillis() > answer.maxStalenessMillis()
-                || (answer.stale() && answer.maxStalenessMillis() == 0)) {
+        if (!AnswerRules.isWithinStalenessBound(
+                answer.maxStalenessMillis(), answer.stale(), answer.stalenessMillis())) {
             violations.add(ViolationKind.STALE_ANSWER, () -> answers.describeAnswer(row) + " exceeds its bound");
         }
         Position minimum = answer.minimumPosition();
-        if (minimum != null
-                && minimum.partition() == answer.position().partition()
-                && answer.position().offset() < minimum.offset()) {
+        if (minimum != null && AnswerRules.precedesMinimum(answer.position(), minimum)) {
             violations.add(ViolationKind.MINIMUM_POSITION, () -> answers.describeAnswer(row));
         }
         long sentMillis = options.originMillis() + TimeUnit.NANOSECONDS.toMillis(answer.sentNanos());

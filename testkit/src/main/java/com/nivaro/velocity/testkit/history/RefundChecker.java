@@ -1,5 +1,6 @@
 package com.nivaro.velocity.testkit.history;
 
+import com.nivaro.velocity.checker.AnswerRules;
 import com.nivaro.velocity.testkit.history.RefundOutcome.Verdict;
 import java.util.Arrays;
 
@@ -46,7 +47,8 @@ final class RefundChecker {
     /** Returns the total of the charge's approved refunds after this one. */
     private long checkOutcome(int row, long refundedBefore) {
         RefundOutcome outcome = refunds.getOutcome(row);
-        boolean isRefundable = refunds.getAmount(row) <= refunds.getChargeAmount(row) - refundedBefore;
+        boolean isRefundable =
+                AnswerRules.isRefundable(refunds.getChargeAmount(row), refundedBefore, refunds.getAmount(row));
         boolean isApproved = outcome.verdict() == Verdict.APPROVED;
         long refundedAfter = refundedBefore + (isApproved ? refunds.getAmount(row) : 0);
         if (outcome.verdict() != (isRefundable ? Verdict.APPROVED : Verdict.EXCEEDS_REFUNDABLE_AMOUNT)) {
