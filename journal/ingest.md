@@ -65,7 +65,7 @@ The count was left as it is, because an answer does not say which attempt stored
 - **A record without a time** gets the Kafka timestamp, for the same reason as unknown columns. The broker test showed the price: an event that is produced twice
   with two timestamps is an `identity_conflict`, so it counts once but is dead-lettered. `--map time=none` chooses the other way.
 - 91 generated variants of the two sample files found one defect: `#N/A` in the card column was imported as a card. Spreadsheet errors are now rejected.
-  `NaN`, `n/a`, full-width digits and decomposed Unicode are still ordinary strings.
+  Decomposed Unicode is still an ordinary string. [input-rules.md](input-rules.md) has the later rules.
 
 ## Lag
 

@@ -57,6 +57,12 @@ final class KafkaConnectorTest {
                     count: {function: count, window: 1h}
             """;
 
+    private static final String REQUIRED_DECISION = """
+                required_decision: authorize
+                decisions:
+                  authorize: {target: append, require: [{condition: "event.amount < 100", reason: too_high}]}
+            """;
+
     private final List<Connector> connectors = new ArrayList<>();
 
     @TempDir
@@ -153,6 +159,68 @@ final class KafkaConnectorTest {
                             .getError())
                     .contains("the Kafka topic charge does not exist");
         }
+    }
+
+    @Test
+    void followsTheSchemaStopsAtARequiredDecisionAndRefillsAnotherCluster() throws Exception {
+        LocalCluster cluster = new LocalCluster(directory.resolve("cluster"));
+        String schemaWithFee =
+                SCHEMA.replace("merchant: string,", "merchant: string, fee: {type: int, optional: true},");
+        String start = "cluster start --shards 1 --partitions 3 --schema ";
+        try (KafkaBroker broker = KafkaBroker.startBroker(directory);
+                Admin admin = Admin.create(broker.createClientConfig(Map.of()));
+                KafkaProducer<String, String> producer = new KafkaProducer<>(
+                        broker.createClientConfig(Map.of()), new StringSerializer(), new StringSerializer())) {
+            runCommand(start + writeSchema(SCHEMA), cluster.getDirectory()).getOutput();
+            admin.createTopics(List.of(new NewTopic("charges", 1, (short) 1), new NewTopic("dead", 1, (short) 1)))
+                    .all()
+                    .get();
+            Connector connector = startConnector(broker);
+            sendRecord(producer, "first", createValue(0, 1));
+            sendRecord(producer, "malformed", "{");
+            waitUntil(
+                    "the first commit",
+                    () -> connector.sumMetric("records_total") == 2 && connector.sumMetric("lag_records") == 0);
+            assertThat(connector.sumMetric("records_total{outcome=\"rejected\""))
+                    .isOne();
+
+            String processId = Long.toString(connector.process().pid());
+            Programs.runProgram("bash", "-c", "kill -STOP " + processId);
+            runCommand("schema apply " + writeSchema(schemaWithFee), cluster.getDirectory())
+                    .getOutput();
+            sendRecord(producer, "\"second\"", createValue(0, 1).replace("\"tags\"", "\"fee\": 30, \"tags\""));
+            producer.flush();
+            Programs.runProgram("bash", "-c", "kill -CONT " + processId);
+            waitUntil(
+                    "the second commit",
+                    () -> connector.sumMetric("records_total") == 3 && connector.sumMetric("lag_records") == 0);
+            assertThat(runCommand("get transactions card card-0 --event-id second", cluster.getDirectory())
+                            .getOutput())
+                    .contains("fee: 30");
+
+            runCommand("schema apply " + writeSchema(schemaWithFee + REQUIRED_DECISION), cluster.getDirectory())
+                    .getOutput();
+            sendRecord(producer, "third", createValue(0, 1));
+            assertThat(connector.process().waitFor(TIMEOUT)).isTrue();
+            assertThat(connector.process().exitValue()).isOne();
+            assertThat(connector.logFile())
+                    .content()
+                    .contains("rejected offset 1 of charges-0", "--decision")
+                    .doesNotContain("offset 3");
+
+            cluster.deleteCluster();
+            runCommand(start + writeSchema(schemaWithFee), cluster.getDirectory())
+                    .getOutput();
+            Connector restarted = startConnector(broker);
+            try (VelocityClient client = cluster.connectClient(TIMEOUT)) {
+                waitUntil("every valid record in the new cluster", () -> countEvents(client) == 3);
+            }
+            restarted.stopGracefully();
+        }
+    }
+
+    private Path writeSchema(String text) throws IOException {
+        return Files.writeString(directory.resolve("schema.yaml"), text);
     }
 
     private static void assertAggregates(VelocityClient client) {
