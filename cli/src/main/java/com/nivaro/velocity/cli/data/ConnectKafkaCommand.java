@@ -2,6 +2,7 @@ package com.nivaro.velocity.cli.data;
 
 import com.nivaro.velocity.cli.common.ClusterOptions;
 import com.nivaro.velocity.cli.common.StandardOutput;
+import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.ingest.EventFormat;
@@ -9,6 +10,8 @@ import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.kafka.ConnectorOptions;
 import com.nivaro.velocity.kafka.KafkaConnector;
 import com.nivaro.velocity.kafka.RecordMapping;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -24,6 +27,7 @@ import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -124,6 +128,15 @@ final class ConnectKafkaCommand implements Callable<Integer> {
             if (!isStopRequested && counts.rejectedCount() > 0 && counts.rejectedCount() == counts.getTotalCount()) {
                 throw new IllegalStateException("every record was rejected, and is in the topic " + deadLetterTopic);
             }
+        } catch (VelocityException | CompletionException failure) {
+            if (Futures.unwrapFailure(failure) instanceof VelocityException refusal
+                    && refusal.getCode() == ErrorCode.INCOMPATIBLE) {
+                throw new IllegalStateException(
+                        refusal.getMessage()
+                                + "; after a restore, start the connector again, and it resumes from what the cluster holds",
+                        failure);
+            }
+            throw failure;
         }
     }
 

@@ -159,7 +159,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/stream"
         - $ref: "#/components/parameters/decision_name"
-        - {name: Idempotency-Key, in: header, required: true, schema: {$ref: "#/components/schemas/Identifier"}}
+        - {name: Idempotency-Key, in: header, required: true, description: "With or without double quotes. A key with a comma needs them.", schema: {$ref: "#/components/schemas/Identifier"}}
         - $ref: "#/components/parameters/timeout_ms"
       requestBody:
         required: true

@@ -146,6 +146,12 @@ final class ReleasedDataTest {
             for (int nodeId : exchange.has("body") ? List.of(1) : InProcessCluster.NODE_IDS) {
                 assertRecordedMembers(exchange.get("answer"), sendRequest(nodeId, exchange), exchange);
             }
+            String key = exchange.path("idempotency_key").asString("");
+            if (key.startsWith("\"") || key.contains(",")) {
+                String otherSpelling = key.startsWith("\"") ? key.substring(1, key.length() - 1) : '"' + key + '"';
+                JsonNode retry = exchange.asObject().deepCopy().put("idempotency_key", otherSpelling);
+                assertRecordedMembers(exchange.get("answer"), sendRequest(1, retry), retry);
+            }
         }
         assertOutcomes("transactions/outcomes", "outcomes");
         JsonNode sourceCount = get("concurrent/keys/source/s").at("/aggregates/count");
