@@ -60,7 +60,7 @@ The scrub still misses a table's filter blocks: flipping every 11th byte of a sm
 Opening the table with a filter policy did not help. Backups and transfers verify those blocks.
 
 A backup retried a node with a frozen disk for minutes, because that replica still reports itself as current. A step now has 15 s, which doubles after each
-timeout, and the replicas that missed it rank last. Switching after every failure was rejected: replicas share no files, so a restart would cost a full copy.
+timeout, and the node that missed it ranks last. The first version ranked only its replicas that were in use, so each retry chose the same node for other partitions. Switching after every failure was rejected: replicas share no files, so a restart would cost a full copy.
 
 ## Measurements
 

@@ -32,6 +32,8 @@ tests:
       - {series: 'velocity_rebuilt_replicas_total{instance="n1"}', values: 0x100 1x10}
       - {series: 'velocity_moves_running{instance="n1"}', values: 1x40 1x70}
       - {series: 'velocity_layout_version{instance="n1"}', values: 0+1x40 40+0x70}
+      - {series: 'velocity_backup_age_seconds{instance="n1"}', values: 90000x40 95000x70}
+      - {series: 'velocity_backup_max_age_seconds{instance="n1"}', values: 93600x40 93600x70}
       - {series: 'velocity_certificate_remaining_seconds{instance="n1"}', values: 2600000x40 2500000x70}
       - {series: 'velocity_schema_defects{instance="n1"}', values: 0x40 1x70}
       - {series: 'velocity_peer_refused{instance="n1"}', values: 0x40 1x70}
@@ -59,6 +61,7 @@ tests:
           - {labels: '{alertname="VelocityCheckpointsStalled"}', value: 1}
           - {labels: '{alertname="VelocityReplicaDamaged"}', value: 1}
           - {labels: '{alertname="VelocityMoveStalled"}', value: 1}
+          - {labels: '{alertname="VelocityBackupOverdue"}', value: 1}
           - {labels: '{alertname="VelocityCertificateExpiring"}', value: 1}
           - {labels: '{alertname="VelocityPeerRefused"}', value: 1}
           - {labels: '{alertname="VelocitySchemaDefect"}', value: 1}

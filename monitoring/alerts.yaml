@@ -110,6 +110,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No move has finished in 30 minutes."
+      - alert: VelocityBackupOverdue
+        expr: velocity_backup_age_seconds > (velocity_backup_max_age_seconds > 0)
+        labels: {severity: warning}
+        annotations:
+          summary: "The last backup that {{ $labels.instance }} knows of is older than its --max-age."
       - alert: VelocityCertificateExpiring
         expr: velocity_certificate_remaining_seconds < 30 * 24 * 3600
         labels: {severity: warning}

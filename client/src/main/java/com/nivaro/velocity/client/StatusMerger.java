@@ -81,6 +81,7 @@ final class StatusMerger {
             nodes.forEach(this::addReadinessProblem);
         }
         problems.addAll(SchemaProblems.listProblems(nodes));
+        problems.addAll(BackupProblems.listProblems(nodes));
         return new ClusterStatus(
                 cluster.getClusterId(),
                 cluster.getSchema().version(),

@@ -105,11 +105,10 @@ final class BackupDownload {
                 resultByPartition.put(
                         partition, receiver.receivePartition(partition, streams.getInput(), streams.getOutput()));
             } catch (IOException | MalformedDataException failure) {
-                // Damage concerns one replica. Any other failure would also hit the node's remaining partitions.
-                for (int affected : failure instanceof DamagedStoreException
-                        ? List.of(partition)
-                        : partitions.subList(partitions.indexOf(partition), partitions.size())) {
-                    sources.recordFailure(affected, node.id(), failure);
+                if (failure instanceof DamagedStoreException) {
+                    sources.recordDamage(partition, node.id());
+                } else {
+                    sources.recordFailure(node.id(), failure);
                 }
                 String cause = failure instanceof EOFException ? "the connection was closed" : failure.toString();
                 throw new IOException(

@@ -34,7 +34,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one backup of a running cluster. After a node's failure it starts over, and keeps the files copied so far. */
@@ -207,9 +206,7 @@ public final class BackupRun {
             try {
                 totalBytes += answer.getValue().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
             } catch (ExecutionException | TimeoutException failure) {
-                IntStream.range(0, nodeIds.size())
-                        .filter(partition -> nodeIds.get(partition) == nodeId)
-                        .forEach(partition -> sources.recordFailure(partition, nodeId, failure));
+                sources.recordFailure(nodeId, failure);
                 if (failure instanceof ExecutionException) {
                     return getResult(answer.getValue());
                 }

@@ -2,7 +2,6 @@ package com.nivaro.velocity.server.backup;
 
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.net.SocketTimeoutException;
 import java.util.ArrayList;
@@ -17,21 +16,27 @@ final class BackupSources {
     /** A source that fails once, as in a restart, is used again, because the target has its files. */
     private static final int FAILURES_PER_RANK = 2;
 
+    private static final int ALL_PARTITIONS = -1;
+
     private final Map<Source, Integer> failureCountBySource = new HashMap<>();
 
+    /** Damage concerns one replica. Any other failure concerns its node, and has {@link #ALL_PARTITIONS}. */
     private record Source(int partition, int nodeId) {}
 
-    /** Makes later choices avoid a replica: at once if {@code failure} is damage or a timeout. Thread-safe. */
-    synchronized void recordFailure(int partition, int nodeId, Throwable failure) {
-        boolean isPersistent = failure instanceof DamagedStoreException
-                || failure instanceof SocketTimeoutException
-                || failure instanceof TimeoutException;
-        failureCountBySource.merge(new Source(partition, nodeId), isPersistent ? FAILURES_PER_RANK : 1, Integer::sum);
+    /** Makes later choices avoid a replica. Thread-safe. */
+    synchronized void recordDamage(int partition, int nodeId) {
+        failureCountBySource.merge(new Source(partition, nodeId), FAILURES_PER_RANK, Integer::sum);
+    }
+
+    /** Makes later choices avoid a node: at once if {@code failure} is a timeout. Thread-safe. */
+    synchronized void recordFailure(int nodeId, Throwable failure) {
+        boolean isHung = failure instanceof SocketTimeoutException || failure instanceof TimeoutException;
+        failureCountBySource.merge(new Source(ALL_PARTITIONS, nodeId), isHung ? FAILURES_PER_RANK : 1, Integer::sum);
     }
 
     /**
      * Returns a node id for each partition, among those that have failed least. The previous source is best, because
-     * replicas share no files. Otherwise it is a follower, on the node with the fewest partitions so far.
+     * replicas share no files. Otherwise it is a follower without a problem, on the node with the fewest partitions so far.
      */
     synchronized List<Integer> chooseNodes(List<ClusterStatus.Partition> partitions, List<Integer> previousNodeIds)
             throws IOException {
@@ -43,18 +48,24 @@ final class BackupSources {
                     : NodeAddress.NO_NODE;
             int nodeId = partition.replicas().stream()
                     .filter(ClusterStatus.Replica::isCurrent)
+                    .min(Comparator.<ClusterStatus.Replica>comparingInt(
+                                    replica -> getRank(partition.partition(), replica.nodeId()))
+                            .thenComparing(replica -> replica.nodeId() != previousNodeId)
+                            .thenComparing(replica -> !replica.problem().isEmpty())
+                            .thenComparing(replica -> replica.nodeId() == partition.ownerNodeId())
+                            .thenComparing(replica -> partitionCountByNodeId.getOrDefault(replica.nodeId(), 0)))
                     .map(ClusterStatus.Replica::nodeId)
-                    .min(Comparator.<Integer>comparingInt(
-                                    id -> failureCountBySource.getOrDefault(new Source(partition.partition(), id), 0)
-                                            / FAILURES_PER_RANK)
-                            .thenComparing(id -> id != previousNodeId)
-                            .thenComparing(id -> id == partition.ownerNodeId())
-                            .thenComparing(id -> partitionCountByNodeId.getOrDefault(id, 0)))
                     .orElseThrow(() -> new IOException("partition=%d has no current replica; see `velocity status`"
                             .formatted(partition.partition())));
             nodeIds.add(nodeId);
             partitionCountByNodeId.merge(nodeId, 1, Integer::sum);
         }
         return nodeIds;
+    }
+
+    private int getRank(int partition, int nodeId) {
+        return (failureCountBySource.getOrDefault(new Source(partition, nodeId), 0)
+                        + failureCountBySource.getOrDefault(new Source(ALL_PARTITIONS, nodeId), 0))
+                / FAILURES_PER_RANK;
     }
 }

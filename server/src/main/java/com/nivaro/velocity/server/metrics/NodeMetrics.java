@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeResources;
@@ -79,6 +80,7 @@ public final class NodeMetrics {
         new SecurityMetrics(context).addCounters(counters);
         counters.put(SchemaProblems.DEFECT_COUNT, countSchemaDefects());
         recentTraffic.forEach(traffic -> counters.putAll(traffic.getCounters()));
+        addBackupCounters(counters);
     }
 
     private MetricSnapshots collectMetrics() {
@@ -86,6 +88,7 @@ public final class NodeMetrics {
         addWaitingGauge(builder, false);
         addClusterMetrics(builder);
         addResourceMetrics(builder);
+        addBackupMetrics(builder);
         new SecurityMetrics(context).addMetrics(builder);
         List<CompletableFuture<Optional<ShardGauges>>> answers = shards.stream()
                 .map(shard -> shard.getGaugesAsync()
@@ -143,6 +146,28 @@ public final class NodeMetrics {
 
     private long countSchemaDefects() {
         return context.view().getSchema().getDefects().size();
+    }
+
+    private void addBackupCounters(Map<String, Long> counters) {
+        LastBackup backup = context.view().getState().lastBackup();
+        if (backup != null) {
+            backup.addCounters(System.currentTimeMillis() + context.config().clockOffsetMillis(), counters);
+        }
+    }
+
+    private void addBackupMetrics(SnapshotBuilder builder) {
+        Map<String, Long> counters = new HashMap<>();
+        addBackupCounters(counters);
+        builder.addGauge(
+                "velocity_backup_age_seconds",
+                "Time since the cut of the last backup; +Inf before the first.",
+                counters.containsKey(LastBackup.AGE_SECONDS)
+                        ? counters.get(LastBackup.AGE_SECONDS)
+                        : Double.POSITIVE_INFINITY);
+        builder.addGauge(
+                "velocity_backup_max_age_seconds",
+                "Age at which the next backup is overdue; 0 if none is expected.",
+                counters.getOrDefault(LastBackup.MAX_AGE_SECONDS, 0L));
     }
 
     private void addResourceMetrics(SnapshotBuilder builder) {

@@ -17,11 +17,13 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -152,6 +154,18 @@ final class BackupRestoreTest {
         assertThat(pruning.deletedIds()).containsExactly(oldestId);
         assertThat(pruning.problems()).singleElement().asString().contains(damagedId);
         assertThat(new StoredBackups(copy).verifyBackups(intactId).problems()).isEmpty();
+    }
+
+    @Test
+    void reportsAnOverdueBackupUntilTheNext() throws Exception {
+        Path copy = directory.resolve("overdue");
+        new BackupRun(client, copy, new BackupRun.Options(null, UNLIMITED_RATE, Duration.ofSeconds(1), _ -> {}))
+                .takeBackup();
+        BooleanSupplier isOverdue = () ->
+                client.getStatus().problems().stream().anyMatch(problem -> problem.contains("the last backup is"));
+        InProcessCluster.waitUntil("the backup is overdue", isOverdue);
+        new BackupRun(client, copy, new BackupRun.Options(null, UNLIMITED_RATE, Duration.ZERO, _ -> {})).takeBackup();
+        InProcessCluster.waitUntil("no backup is expected", () -> !isOverdue.getAsBoolean());
     }
 
     @Test

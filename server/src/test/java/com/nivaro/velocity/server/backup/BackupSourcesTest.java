@@ -3,7 +3,6 @@ package com.nivaro.velocity.server.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.ClusterStatus;
-import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.List;
@@ -18,17 +17,17 @@ final class BackupSourcesTest {
 
     @Test
     void leavesASourceAtOnceIfItHangs() throws IOException {
-        sources.recordFailure(0, PREVIOUS_NODE_ID, new TimeoutException());
+        sources.recordFailure(PREVIOUS_NODE_ID, new TimeoutException());
         assertThat(chooseNode()).isEqualTo(3);
-        sources.recordFailure(0, 3, new DamagedStoreException("damaged"));
+        sources.recordDamage(0, 3);
         assertThat(chooseNode()).isEqualTo(1);
     }
 
     @Test
     void keepsASourceThroughOneLostConnection() throws IOException {
-        sources.recordFailure(0, PREVIOUS_NODE_ID, new EOFException());
+        sources.recordFailure(PREVIOUS_NODE_ID, new EOFException());
         assertThat(chooseNode()).isEqualTo(PREVIOUS_NODE_ID);
-        sources.recordFailure(0, PREVIOUS_NODE_ID, new EOFException());
+        sources.recordFailure(PREVIOUS_NODE_ID, new EOFException());
         assertThat(chooseNode()).isEqualTo(3);
     }
 
