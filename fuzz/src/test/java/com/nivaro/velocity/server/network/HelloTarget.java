@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.creation.FoundingStep;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -34,6 +35,11 @@ public final class HelloTarget implements FuzzTarget {
     public List<byte[]> createSeeds() {
         return List.of(
                 sender.createFrame(new Hello(Hello.Role.PEER, 3), 1).toByteArray(),
+                sender.createFrame(
+                                new Hello(Hello.Role.FOUNDING, 0),
+                                1,
+                                new FoundingStep(FoundingStep.Kind.COMMIT, 7)::write)
+                        .toByteArray(),
                 NodeHello.createAcceptance().toByteArray());
     }
 
@@ -60,6 +66,9 @@ public final class HelloTarget implements FuzzTarget {
             Hello hello = Hello.read(frame);
             assertThat(hello.shardIndex()).isNotNegative();
             assertThat(receiver.verifySender(hello.role(), frame)).isIn(2, 3);
+            if (hello.role() == Hello.Role.FOUNDING) {
+                assertThat(FoundingStep.read(frame).kind()).isNotNull();
+            }
         } else {
             NodeHello.requireAcceptance(new ByteReader(bytes));
         }
