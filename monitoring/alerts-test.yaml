@@ -65,3 +65,15 @@ tests:
           - {labels: '{alertname="VelocityCertificateExpiring"}', value: 1}
           - {labels: '{alertname="VelocityPeerRefused"}', value: 1}
           - {labels: '{alertname="VelocitySchemaDefect"}', value: 1}
+  # One connector rejects a record at its start, and another after 40 minutes.
+  - interval: 1m
+    input_series:
+      - {series: 'velocity_kafka_records_total{instance="c1",outcome="rejected"}', values: 1x60}
+      - {series: 'velocity_kafka_records_total{instance="c2",outcome="rejected"}', values: 0x40 1x20}
+    promql_expr_test:
+      - expr: count by (instance) (ALERTS{alertname="VelocityKafkaRecordsRejected"})
+        eval_time: 5m
+        exp_samples: [{labels: '{instance="c1"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="VelocityKafkaRecordsRejected"})
+        eval_time: 45m
+        exp_samples: [{labels: '{instance="c2"}', value: 1}]

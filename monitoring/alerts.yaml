@@ -131,3 +131,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The schema has a rule that tests a hash, or that YAML has changed. `velocity status` has the remedy."
+  - name: velocity-kafka
+    rules:
+      - alert: VelocityKafkaRecordsRejected
+        # The second part covers rejections before the first scrape of a connector.
+        expr: |
+          increase(velocity_kafka_records_total{outcome="rejected"}[15m]) > 0
+          or (velocity_kafka_records_total{outcome="rejected"} > 0 unless velocity_kafka_records_total offset 15m)
+        labels: {severity: warning}
+        annotations:
+          summary: "The Kafka connector {{ $labels.instance }} has rejected records, which no aggregate counts."

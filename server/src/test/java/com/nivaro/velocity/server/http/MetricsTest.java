@@ -25,6 +25,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MetricsTest {
     private static final String CARD = "4111222233334444";
     private static final int APPEND_COUNT = 20;
+    /** Exported by the Kafka connector, as {@code KafkaConnectorTest} checks. */
+    private static final String CONNECTOR_METRIC_NAME = "velocity_kafka_records_total";
+
     private static final String METRIC_NAME = "\\b((?:velocity|jvm|process)_[a-z_]+)";
 
     private static InProcessCluster cluster;
@@ -103,7 +106,7 @@ class MetricsTest {
     @ParameterizedTest
     @ValueSource(strings = {"monitoring/alerts.yaml", "monitoring/grafana-dashboard.json", "docs/monitoring.md"})
     void exportsEveryMetricThatAFileNames(String file) throws IOException {
-        assertThat(findMatches(METRIC_NAME, readFile(file)))
+        assertThat(findMatches(METRIC_NAME, readFile(file).replace(CONNECTOR_METRIC_NAME, "")))
                 .isNotEmpty()
                 .isSubsetOf(findMatches(METRIC_NAME, scrapeNode(1)));
     }
