@@ -27,6 +27,9 @@ The one exception is a Kafka key that is a JSON string, whose quotes were never 
 
 91 generated variants of the two sample files found two more silent cases, a terminal's colour codes and full-width digits in a key. Both are now refused.
 
+Importing 400,000 CSV rows took 12.3, 12.4 and 11.6 s of user CPU time, against 10.4, 8.9 and 10.9 s with the command of 0.1.0, in alternate runs against one cluster on an
+oversubscribed machine. The times include the JVM's warm-up and every other change of the client, and the difference was not profiled.
+
 ## Quoted idempotency keys
 
 New outcomes are stored without quotes. Those that 0.1.0 stored as `"r1"` are in another partition than `r1`, so no node can find them locally.
