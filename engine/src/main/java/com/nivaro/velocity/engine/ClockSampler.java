@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's own clocks and requests those of its peers, for its {@link ClusterClock}. */
 final class ClockSampler {
+    static final String STEPPED_BACK_MESSAGE = "the monotonic clock has stepped back; restart the node";
+
     private static final long INTERVAL_MILLIS = 50;
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(INTERVAL_MILLIS);
 
@@ -79,11 +81,16 @@ final class ClockSampler {
         return nanos > lostTimeNanos;
     }
 
+    /** Returns whether the shard's timers have stopped, because the monotonic clock is behind an earlier reading. */
+    boolean hasSteppedBack(long nowNanos) {
+        return highestNanos - nowNanos > MAX_BACKWARD_STEP_NANOS;
+    }
+
     /** Returns what an operator must know about the clocks and the log time of a replica, or null. */
     @Nullable
     String findProblem(PartitionState state, long nowNanos) {
-        if (highestNanos - nowNanos > MAX_BACKWARD_STEP_NANOS) {
-            return "the monotonic clock has stepped back; restart the node";
+        if (hasSteppedBack(nowNanos)) {
+            return STEPPED_BACK_MESSAGE;
         }
         String problem = clock.findProblem(state.getLogTime());
         return problem == null && state.getRewindCompletionTime() > Math.max(state.getLogTime(), clock.getTimeMillis())

@@ -88,6 +88,11 @@ final class ReadQueue {
             request.refuse(refusal);
             return;
         }
+        if (context.clockSampler().hasSteppedBack(nowNanos)) {
+            // No round would start, and the refusal sends the client to another replica.
+            request.refuse(ErrorCode.NO_QUORUM, ClockSampler.STEPPED_BACK_MESSAGE);
+            return;
+        }
         if (!admission.hasRoom(request.session(), pendingWeight)) {
             request.refuse(ErrorCode.OVERLOADED, "the replica has too many waiting reads");
             return;

@@ -137,6 +137,15 @@ class ClockScenariosTest {
         assertThat(scenario.sendOnce(read, 3)).isInstanceOf(Refusal.class);
     }
 
+    @Test
+    void refusesReadsAtOnceAfterTheMonotonicClockStepsBack() {
+        getNode(3).getMonotonicClock().stepByMillis(-DAY_MILLIS);
+
+        assertThat(scenario.sendOnce(new ReadAggregates(false, scenario.findKey(0), Bounds.LINEARIZABLE), 3))
+                .isInstanceOfSatisfying(
+                        Refusal.class, refusal -> assertThat(refusal.message()).contains("restart the node"));
+    }
+
     private void auditHistory() {
         scenario.simulation.auditHistory(new ClockTolerance(true, 0, 2, 0));
     }
