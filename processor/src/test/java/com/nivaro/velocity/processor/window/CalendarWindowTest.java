@@ -32,6 +32,7 @@ class CalendarWindowTest {
         }
         CalendarWindow window = new CalendarWindow(unit, TimeZoneRules.copyFromJdk(zone));
         assertThat(window.getBucketStart(startTime)).isEqualTo(startTime);
+        assertThat(window.getExpiryTime(startTime)).isEqualTo(endTime);
         assertThat(window.getBucketStart(endTime)).isEqualTo(endTime);
         assertThat(window.getBucketStart(startTime - 1)).isLessThan(startTime);
     }

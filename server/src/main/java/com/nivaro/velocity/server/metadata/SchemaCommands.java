@@ -41,6 +41,8 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
                     .formatted(baseVersion, sources.size()));
         }
         Schema next = compileVersion(knownSchema.resolveHistory(sources), command);
+        // Replaces the text that release 0.1.0 stored, so that no node parses it again.
+        sources.set(0, next.getFirstVersion().getSource());
         sources.add(next.getSource());
         compactVersions(sources, next.getRollbackVersion());
         return state.withSchemas(sources);
