@@ -56,6 +56,17 @@ does not. The cost limit counts every selected string of a whole variable, as in
 
 I expected YAML to read an unquoted `&&` as an anchor and drop it, and wrote a check for that. The parser already refuses it.
 
+## Other checks
+
+Jazzer found nothing in 6.0 million runs of `CompiledSchema` (151 s) and 324,000 runs of `SchemaText` (421 s).
+
+A 0.1.0 cluster with a daily limit in America/Phoenix, a YAML tag and a card literal was killed and started on this code, with other
+time zone data on one node. All three nodes replayed the same outcomes and totals, status had the one problem, and the documented
+correction cleared it.
+
+The text of a 0.1.0 schema is still parsed at each start until the first schema change, and whenever a schema entry of 0.1.0 is
+replayed. `SchemaCodecTest` has the checksum of one such compilation, so that a parser update that changes it fails the build.
+
 ## Measurements
 
 `GuardedAppendBenchmark` applies a million guarded appends of 0.1.0's `examples/fraud-rules.yaml` on one thread, and measures the second
