@@ -153,6 +153,7 @@ final class SchemaSwitchTest {
             AppendResult result = client.append(
                     STREAM,
                     Event.withId("e" + index)
+                            .withTime(System.currentTimeMillis())
                             .with("card", card)
                             .with("amount", amount)
                             .withDecision("authorize"));

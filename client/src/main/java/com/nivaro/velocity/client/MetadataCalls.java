@@ -5,7 +5,6 @@ import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MetadataAnswer;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -16,7 +15,7 @@ import java.util.function.Function;
 /** Requests to the metadata group, which are routed like those to a partition. */
 final class MetadataCalls {
     private static final Request.Decoder<MetadataState> DECODER =
-            (answer, partition, nodeId) -> MetadataAnswer.readState(answer);
+            (answer, partition, nodeId) -> MetadataState.read(answer);
 
     private MetadataCalls() {}
 

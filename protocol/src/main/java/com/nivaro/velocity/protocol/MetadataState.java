@@ -1,5 +1,6 @@
 package com.nivaro.velocity.protocol;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public record MetadataState(
                 ClusterLayout.read(reader),
                 reader.readList(PlannedMove::read),
                 reader.readList(ByteReader::readVarInt),
-                reader.readList(SchemaSource::read),
+                readSchemas(reader),
                 reader.hasRemaining() ? LastBackup.read(reader) : null);
         if (state.schemas.isEmpty()) {
             throw new MalformedDataException("the metadata has no schema");
@@ -57,10 +58,24 @@ public record MetadataState(
         layout.write(writer.writeVarLong(version).writeInt(founderChecksum));
         writer.writeList(plan, PlannedMove::write)
                 .writeList(removedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId))
-                .writeList(schemas, SchemaSource::write);
+                .writeList(schemas, (source, out) -> source.withoutCompiled().write(out));
+        schemas.forEach(source -> writer.writeSizedBytes(source.compiled()));
         if (lastBackup != null) {
             lastBackup.write(writer);
         }
+    }
+
+    /** The encoding of release 0.1.0 ends before the compiled forms, so its clients can read this one. */
+    private static List<SchemaSource> readSchemas(ByteReader reader) {
+        List<SchemaSource> sources = reader.readList(SchemaSource::read);
+        if (!reader.hasRemaining()) {
+            return sources;
+        }
+        List<SchemaSource> compiledSources = new ArrayList<>();
+        for (SchemaSource source : sources) {
+            compiledSources.add(new SchemaSource(source.text(), source.backfills(), reader.readSizedBytes()));
+        }
+        return List.copyOf(compiledSources);
     }
 
     /** Returns the number of moves that are planned or in progress. */

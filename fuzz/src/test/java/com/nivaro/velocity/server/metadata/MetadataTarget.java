@@ -7,7 +7,6 @@ import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.protocol.MetadataAnswer;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -67,9 +66,9 @@ public final class MetadataTarget implements FuzzTarget {
             state = MoveScheduler.advanceMoves(state, observations);
             state = new SchemaCommands(Inputs.SCHEMA, false).advanceRevision(state, observations.listSchemaReports());
             ByteWriter writer = new ByteWriter();
-            MetadataAnswer.writeState(state, writer);
+            state.write(writer);
             try {
-                assertThat(MetadataAnswer.readState(new ByteReader(writer.toByteArray()))
+                assertThat(MetadataState.read(new ByteReader(writer.toByteArray()))
                                 .plan())
                         .isEqualTo(state.plan());
             } catch (MalformedDataException failure) {

@@ -3,7 +3,6 @@ package com.nivaro.velocity.server.network;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.MetadataAnswer;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -55,7 +54,7 @@ public final class ClusterView {
 
     private Version createVersion(MetadataState state, Schema earlierSchema) {
         ByteWriter writer = new ByteWriter();
-        MetadataAnswer.writeState(state, writer);
+        state.write(writer);
         ClusterLayout layout = state.layout().overrideAddresses(configuredNodes);
         layout.getNodes().forEach(node -> knownNodes.put(node.id(), node));
         return new Version(state, writer.toByteArray(), layout, earlierSchema.resolveHistory(state.schemas()));

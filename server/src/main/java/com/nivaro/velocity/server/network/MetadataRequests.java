@@ -6,7 +6,6 @@ import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.protocol.MetadataAnswer;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.Responses;
@@ -62,7 +61,7 @@ final class MetadataRequests {
             ClientSession session, long requestId, @Nullable MetadataState state, @Nullable Throwable failure) {
         sendResponse(session, response -> {
             if (state != null) {
-                writeAnswer(response, requestId, writer -> MetadataAnswer.writeState(state, writer));
+                writeAnswer(response, requestId, state::write);
             } else if (failure instanceof VelocityException refusal) {
                 Responses.writeError(response, requestId, refusal.getCode(), String.valueOf(refusal.getMessage()));
             } else {

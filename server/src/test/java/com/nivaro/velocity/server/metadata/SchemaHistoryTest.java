@@ -8,7 +8,7 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.MetadataAnswer;
+import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -81,17 +81,14 @@ class SchemaHistoryTest {
             addVersion(comment + TEXT.replace("1000s", (1000 + version / 10) + "s"), SchemaRisk.REFUSALS);
         }
         ByteWriter writer = new ByteWriter();
-        MetadataAnswer.writeState(state, writer);
+        state.write(writer);
         Schema latest = Schema.parseHistory(
-                MetadataAnswer.readState(new ByteReader(writer.toByteArray())).schemas());
+                MetadataState.read(new ByteReader(writer.toByteArray())).schemas());
 
         assertThat(writer.getSize()).isLessThan(600_000);
         assertThat(latest.getSource().compiled().length).isLessThan(6000);
         assertThat(state.schemas().get((int) latest.getRollbackVersion() - 1).text())
                 .contains("1119s");
-        assertThat(MetadataState.read(new ByteReader(writer.toByteArray())).schemas())
-                .as("what a client of release 0.1.0 reads")
-                .noneMatch(SchemaSource::isCompiled);
         try (PartitionState partition = new PartitionState(latest, 0, 2, 1, null)) {
             ByteWriter entry = new ByteWriter().writeLong(1);
             partition.writeSchemaCommand(latest, entry);
@@ -100,6 +97,29 @@ class SchemaHistoryTest {
                     FIRST, 0, 2, 1, partition.beginCheckpoint().encodeMetadata())) {
                 assertThat(restored.getSchema().getVersion()).isEqualTo(1200);
             }
+        }
+    }
+
+    @Test
+    void encodesTheCompiledFormsAfterWhatAClientOfTheFirstReleaseReads() {
+        addVersion(TEXT.replace("1000s", "2h"));
+        for (MetadataState expected : List.of(state, state.withLastBackup(new LastBackup(5, 6)))) {
+            ByteWriter writer = new ByteWriter();
+            expected.write(writer);
+
+            MetadataState decoded = MetadataState.read(new ByteReader(writer.toByteArray()));
+            assertThat(decoded.schemas()).isEqualTo(expected.schemas());
+            assertThat(decoded.lastBackup()).isEqualTo(expected.lastBackup());
+            ByteReader reader = new ByteReader(writer.toByteArray());
+            reader.readVarLong();
+            reader.readInt();
+            ClusterLayout.read(reader);
+            assertThat(reader.readCount() + reader.readCount())
+                    .as("moves and removed nodes")
+                    .isZero();
+            assertThat(reader.readList(input -> new SchemaSource(input.readString(), input.readBoolean())))
+                    .extracting(SchemaSource::text)
+                    .containsExactly(TEXT, TEXT.replace("1000s", "2h"));
         }
     }
 
