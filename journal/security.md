@@ -60,7 +60,12 @@ core-seconds. Only the grant `hash_key` now gives the key, so a client without i
 
 A sensitive value of the UUID kind is a hash, and any other is clear, so a body describes itself. That avoids a race in which the key
 arrives between encoding and sending. A clear value that looks like a UUID is escaped. A client that has the keys reads one flag
-per request. The cost of an unrouted request to the node has not been measured.
+per request.
+
+Three one-shard nodes with TLS served 9 s of `velocity load --rate 5000`, three times each and alternately, on a machine that was short of
+CPU. They used 37 to 51 CPU seconds for clients with the key, and 49 to 51 for clients without it; p50 was 2.7 to 4.6 ms and 4.0 to 5.7 ms.
+No answer was wrong, nor in a further run in which a node was killed. The highest rate that one node can route has not been measured:
+all of its unrouted requests share one I/O thread.
 
 New streams use a standard MAC. Each figure is thread CPU time, as the range of five rounds of 2 million calls in each of three JVMs,
 with a load average of 15.

@@ -9,6 +9,7 @@ import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.VelocityClientBuilder;
 import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.MetadataState;
@@ -30,6 +31,7 @@ import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.Proxy;
+import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.charset.StandardCharsets;
@@ -140,6 +142,29 @@ final class TlsTest {
     }
 
     @Test
+    void reportsPeerWhoseCertificateItRefuses() throws IOException {
+        int port =
+                VelocityClientBuilder.parseAddress(cluster.getNode(3).address()).getPort();
+        cluster.killNode(3);
+        try (VelocityClient client = buildClient(cluster.getServers(), cluster.createClientTls(), TIMEOUT);
+                ServerSocket listener = authority
+                        .createSslContext(OTHER_HOST_NAME)
+                        .getServerSocketFactory()
+                        .createServerSocket(port, 50, InetAddress.ofLiteral(NODE_HOST))) {
+            Thread.startVirtualThread(() -> serveHandshakes(listener));
+            assertThat(Polling.waitUntil(
+                            TIMEOUT,
+                            () -> client.getStatus().problems().stream()
+                                    .anyMatch(problem ->
+                                            problem.startsWith("node 1 cannot connect to node 3, because TLS fails"))))
+                    .isTrue();
+            assertThat(readLog(1)).contains("cannot join node 3");
+        } finally {
+            runCommand("cluster start", cluster.getDirectory()).getOutput();
+        }
+    }
+
+    @Test
     void importsFile() throws IOException {
         Path file = Files.writeString(directory.resolve("events.csv"), "id,card,merchant,amount\ni1,c1,imported,7\n");
         runCommand("import transactions " + file, cluster.getDirectory()).getOutput();
@@ -195,6 +220,16 @@ final class TlsTest {
         assertFilesRefused(authority, OTHER_HOST_NAME, "lacks the subject alternative name 127.0.0.1");
         assertFilesRefused(foreignAuthority, NODE_HOST, "PKIX path");
         assertFilesRefused(authority, "absent", "NoSuchFileException");
+    }
+
+    private static void serveHandshakes(ServerSocket listener) {
+        while (!listener.isClosed()) {
+            try (SSLSocket socket = (SSLSocket) listener.accept()) {
+                socket.startHandshake();
+            } catch (IOException expected) {
+                // The other side refuses the certificate, or the test has closed the listener.
+            }
+        }
     }
 
     private static void assertFilesRefused(LocalAuthority issuer, String name, String expectedMessage) {

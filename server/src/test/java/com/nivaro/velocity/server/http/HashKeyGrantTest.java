@@ -171,8 +171,7 @@ class HashKeyGrantTest {
         assertThat(keyless.read(STREAM, "card", hash).aggregates().getLong("count_5m"))
                 .isEqualTo(2);
 
-        assertThatThrownBy(() -> scorer.read("logins", "card", hash))
-                .hasMessageContaining("a hash of another stream");
+        assertThatThrownBy(() -> scorer.read("logins", "card", hash)).hasMessageContaining("a hash of another stream");
         assertNotStored(card, HOLDER);
     }
 
