@@ -128,6 +128,28 @@ class VerificationTest {
     }
 
     @Test
+    void waitsIfTheDiskThatALostReplicaCopiesFromIsRolledBack() {
+        TestGroup group = TestGroup.startGroup();
+        Runnable oldDisk = group.getNode(1).copyDisk();
+        group.isolateNode(3);
+        group.commitValue(2);
+        group.isMessageLost = (_, message) ->
+                !(message instanceof Message.VerifyResponse || message instanceof Message.VerifyRequest);
+        group.healLinks();
+        group.getNode(2).startWithEmptyDisk();
+        group.runForMillis(100);
+        oldDisk.run();
+        group.isMessageLost = (_, _) -> false;
+        group.runForMillis(3_000);
+        assertThat(group.findOwner()).isEmpty();
+        assertThat(group.getReplica(2).getProblem()).contains("acknowledged writes may be lost");
+
+        group.getReplica(2).acceptDataLoss();
+        group.commitValue(3);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 3);
+    }
+
+    @Test
     void usesTheSurvivingLogWhenDataLossIsAcceptedBeforeAnyAnswer() {
         TestGroup group = TestGroup.startGroup();
         for (int nodeId = 1; nodeId <= 2; nodeId++) {
