@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.server.storage.MetadataFile;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -109,6 +111,7 @@ final class ClusterCreationTest {
         cluster.startNode(3);
         assertThat(initializeCluster(1, TIMEOUT)).isFalse();
         waitUntilStarted(starts);
+        assertThat(readStoredState(1)).isEqualTo(readStoredState(3));
         try (VelocityClient client = cluster.connectClient()) {
             waitUntil(
                     "the status asks for the operator",
@@ -136,6 +139,15 @@ final class ClusterCreationTest {
             waitUntil("the node has started", start::isDone);
             start.get();
         }
+    }
+
+    private byte[] readStoredState(int nodeId) throws IOException {
+        ByteWriter writer = new ByteWriter();
+        new MetadataFile(directory.resolve("data-" + nodeId, "metadata"))
+                .readSnapshot()
+                .state()
+                .write(writer);
+        return writer.toByteArray();
     }
 
     private boolean initializeCluster(int nodeId, Duration timeout) {

@@ -46,7 +46,7 @@ public record ShardRouter(
             }
             case METADATA_COPY -> {
                 connection.authenticateNode(hello, rest);
-                connection.sendAnswer(view::writeState);
+                connection.sendAnswer(view.getState()::write);
             }
             case FOUNDING -> connection.sendRefusal(IncomingConnection.createClusterExistsError());
             case INITIALIZATION -> {
