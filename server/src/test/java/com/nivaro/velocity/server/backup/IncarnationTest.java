@@ -55,7 +55,13 @@ final class IncarnationTest {
         try (var cluster =
                 new InProcessCluster(Files.createDirectory(directory.resolve("restored")), "", configuredId)) {
             cluster.disableFounding();
-            restoreCluster(cluster, backups, List.of(3, 2, 1));
+            // Node 1 starts empty by mistake, and is restored after the others have agreed on the incarnation.
+            restoreNodes(cluster, backups, List.of(3, 2));
+            startNodes(cluster, InProcessCluster.NODE_IDS);
+            cluster.stopNode(1);
+            cluster.deleteData(1, "");
+            restoreNodes(cluster, backups, List.of(1));
+            cluster.startAllNodes();
             try (VelocityClient firstClient = cluster.connectClient()) {
                 firstClient.acceptRestore();
                 Token token = refundCharges(firstClient, 100, 140);
@@ -66,8 +72,9 @@ final class IncarnationTest {
                 for (int nodeId : InProcessCluster.NODE_IDS) {
                     cluster.deleteData(nodeId, "");
                 }
-                // Node 1 has an empty disk, and gets the map and the data from the others.
-                restoreCluster(cluster, backups, List.of(2, 3));
+                restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
+                startNodes(cluster, List.of(3, 2));
+                cluster.startAllNodes();
                 try (VelocityClient client = cluster.connectClient()) {
                     client.acceptRestore();
                     refundCharges(client, 200, 260);
@@ -156,17 +163,21 @@ final class IncarnationTest {
                 .orElseThrow();
     }
 
-    /** Opens the backup for each node, as separate commands do, and starts all nodes at once. */
-    private static void restoreCluster(InProcessCluster cluster, Path backups, List<Integer> restoredNodeIds)
+    /** Opens the backup for each node, as separate commands do. */
+    private static void restoreNodes(InProcessCluster cluster, Path backups, List<Integer> restoredNodeIds)
             throws Exception {
         for (int nodeId : restoredNodeIds) {
             new StoredBackups(backups)
                     .openBackup(null)
                     .restoreNode(NodeConfig.load(cluster.getConfigFile(nodeId)), _ -> {});
         }
+    }
+
+    /** Starts the nodes in parallel, because each waits for the others. */
+    private static void startNodes(InProcessCluster cluster, List<Integer> nodeIds) throws Exception {
         try (ExecutorService pool = Executors.newCachedThreadPool()) {
             BackgroundTasks.requireSuccess(pool.invokeAll(
-                    InProcessCluster.NODE_IDS.stream()
+                    nodeIds.stream()
                             .<Callable<Integer>>map(nodeId -> () -> {
                                 cluster.startNode(nodeId);
                                 return nodeId;
@@ -175,7 +186,6 @@ final class IncarnationTest {
                     1,
                     TimeUnit.MINUTES));
         }
-        cluster.startAllNodes();
     }
 
     private static void assertRefused(ErrorCode code, Runnable call) {
