@@ -30,9 +30,7 @@ The two steps of a decision run in different partitions, which can differ in sch
 would need a fence in the second partition against delayed requests, so it was not built. Instead the first step says whether it created the
 binding. If it did, or if an attempt was lost, the client reports a later refusal as `no_quorum`, which allows a binding. The repetition
 creates nothing and reports the real code. A client of 0.1.0 gets only the node's part of this fix.
-
-One case remains. A node that routes for a client without the hash key does not pass on that its own attempt was lost. If that attempt created the
-binding and the second step is then refused for good, the client reports that refusal.
+A node that routes for a client without the hash key reports a binding as new also if one of its own attempts was lost.
 
 ## The checkers
 
@@ -44,7 +42,7 @@ Why they missed these faults, and that of [retried answers](retried-answers.md):
 - The load generator kept only "refused" or "unknown" per write, so it could not tell a conflict from another refusal, or what may bind a key.
 
 The module `checker` now has the rules, once: `CallResults` for error codes, `ExcludingAnswer` for retries, and `AnswerRules` for staleness bounds, tokens
-and refunds. The two aggregate models stay apart. The simulator's is brute force over every function, and the generator's must check hundreds of millions of counts
+and refunds. The two aggregate models stay apart. The simulator's is brute force over every function, and the generator's must check millions of counts
 and sums off the heap; one model would lose either the functions or the scale.
 
 Each fault was put back, one at a time. The simulator stops after about ten failures.
