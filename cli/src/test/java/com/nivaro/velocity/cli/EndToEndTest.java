@@ -66,6 +66,10 @@ class EndToEndTest {
                 .contains("differs");
         runCommand("cluster stop", directory).getOutput();
         assertThat(cluster.getNodes()).noneMatch(node -> node.getProcess().isRunning());
+
+        cluster.wipeData(2);
+        runCommand("cluster start", directory).getOutput();
+        assertFirstEventAndRefundSurvived();
     }
 
     private LoadReport runLoadWithCrashes(LocalCluster cluster) throws InterruptedException {

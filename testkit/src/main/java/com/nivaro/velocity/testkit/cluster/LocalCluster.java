@@ -107,10 +107,10 @@ public final class LocalCluster {
         startCluster(ClusterSettings.DEFAULTS);
     }
 
-    /** Stops the nodes and the zone lab, and keeps the data. */
+    /** Stops the nodes and the zone lab. It keeps the data, and the markers with which two nodes can rebuild a third. */
     public void stopCluster() {
         files.checkExists();
-        files.runLocked(this::stopNodesAndLab);
+        files.runLocked(() -> stopProcesses(getState()));
     }
 
     /** Kills the nodes, stops the zone lab and deletes the cluster's directory, if it exists. */
@@ -119,7 +119,8 @@ public final class LocalCluster {
             files.runLocked(() -> {
                 if (files.hasState()) {
                     killAllNodes();
-                    stopNodesAndLab();
+                    stopProcesses(getState());
+                    getNodes().forEach(node -> deleteMarker(node.id()));
                 }
                 Directories.deleteTree(files.directory());
             });
@@ -313,12 +314,6 @@ public final class LocalCluster {
             state = state.withSettings(files.directory(), plan, ZoneLab.startLab(files.directory(), options));
         }
         files.writeState(state);
-    }
-
-    private void stopNodesAndLab() {
-        stopProcesses(getState());
-        // Without markers, the replicas verify each other at the next start, which starts all of them.
-        getNodes().forEach(node -> deleteMarker(node.id()));
     }
 
     private static void stopProcesses(ClusterState state) {
