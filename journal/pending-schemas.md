@@ -58,4 +58,17 @@ shows exactly whether such a batch was lost. A skip damages the columns that sti
 
 The simulator missed the fault because its random runs never accepted data loss, and the directed test never changed the schema.
 
-RESULTS
+Runs with `--schema-changes` now end with such a loss. With the detection intact, 500 seeds passed, with 708 switches, 379 cancellations, 427 rollbacks and
+195 rebuilds. So did 150 seeds with `--moves`, which omit that last phase. Then parts of the detection were removed, for seeds 1 to 60. A sweep stops after about 10 failures.
+
+| Removed | Failed of those run | How |
+|---|---|---|
+| All of it, as in 0.1.0 | 12 of 45 | 10 wrong sums marked complete, 2 incomplete for ever |
+| The check at a source's new timeline | 11 of 46 | Wrong sums |
+| The check at a skip | 4 of 60 | 3 wrong sums, 1 incomplete for ever |
+| The check of columns that are added after a skip | 0 of 60 | Not caught. `BackfillLossTest` covers this case directly. |
+
+## A mistake on the way
+
+A client of 0.1.0 cannot read a compiled schema, so I first gave clients an encoding of the metadata of their own, with the compiled forms in a trailer. An empty node
+copies the same bytes from a peer, and so silently got the texts alone. There is now one encoding, whose first part is that of 0.1.0.

@@ -27,7 +27,8 @@ import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
 /**
- * Adds, replaces and drops random aggregates and keys on two partitions that apply each version at different times. It
+ * Adds, replaces and drops random aggregates and keys on two partitions that apply each revision at different times or skip it. Versions
+ * are pending or as release 0.1.0 stored them, and may be replaced before their switch. It
  * appends late events, updates them, backfills in steps, takes checkpoints and restarts. Every value that is not marked
  * incomplete must equal {@link AggregateModel}, and after a last backfill none is marked.
  */
@@ -65,7 +66,7 @@ class SchemaChangePropertyTest {
         Scenario(long seed) {
             random = new Random(seed);
             choices = new RandomAggregates(random);
-            addVersion(false);
+            addVersion(false, false);
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
                 replicas.add(new TestReplica(versions.getFirst().schema(), partition, PARTITION_COUNT, seed));
             }
@@ -76,7 +77,7 @@ class SchemaChangePropertyTest {
                 clock += random.nextInt(8) == 0 ? random.nextInt(60) * MINUTE : 0;
                 int partition = random.nextInt(PARTITION_COUNT);
                 switch (events.isEmpty() ? -1 : step % 90 == 0 ? 0 : 1 + random.nextInt(24)) {
-                    case 0 -> addVersion(random.nextInt(3) > 0);
+                    case 0 -> addVersion(random.nextInt(3) > 0, false);
                     case 1, 2 -> applyNextVersion(partition);
                     case 3 -> replicas.get(partition).advanceCheckpoint();
                     case 4, 5 -> replicas.get(partition).getState().sweep();
@@ -88,7 +89,7 @@ class SchemaChangePropertyTest {
                     default -> appendEvent();
                 }
             }
-            addVersion(true);
+            addVersion(true, true);
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
                 versions.forEach(_ -> IntStream.range(0, PARTITION_COUNT).forEach(this::applyNextVersion));
                 replicas.get(partition).completeBackfill(clock);
@@ -98,7 +99,7 @@ class SchemaChangePropertyTest {
                     .isZero();
         }
 
-        private void addVersion(boolean backfills) {
+        private void addVersion(boolean backfills, boolean isLast) {
             List<Map<String, AggregateModel>> models = new ArrayList<>();
             for (int key = 0; key < KEY_NAMES.size(); key++) {
                 Map<String, AggregateModel> byName = new TreeMap<>(
@@ -124,11 +125,19 @@ class SchemaChangePropertyTest {
                             models.stream().map(this::formatAggregates).toArray())
                     .replace("device: {}, ", "")
                     .replace("amount: int\n", "amount: int\n      padding: {type: string, optional: true}\n");
-            versions.add(new Version(
-                    versions.isEmpty()
-                            ? Schema.parse(text, "model.yaml")
-                            : versions.getLast().schema().resolveSuccessor(new SchemaSource(text, backfills)),
-                    models));
+            if (versions.isEmpty()) {
+                versions.add(new Version(Schema.parse(text, "model.yaml"), models));
+                return;
+            }
+            Version previous = versions.getLast();
+            SchemaSource source = new SchemaSource(text, backfills);
+            Schema next = versions.size() == 1 && random.nextBoolean()
+                    ? previous.schema().resolveSuccessor(source)
+                    : previous.schema().parseSuccessor(source, "model.yaml");
+            versions.add(new Version(next, next.isPending() ? previous.models() : models));
+            if (next.isPending() && (isLast || random.nextInt(4) > 0)) {
+                versions.add(new Version(next.completeSwitch(), models));
+            }
         }
 
         private String formatAggregates(Map<String, AggregateModel> models) {
@@ -140,12 +149,13 @@ class SchemaChangePropertyTest {
 
         private Version getVersion(int partition) {
             return versions.get(
-                    (int) replicas.get(partition).getState().getSchema().getVersion() - 1);
+                    (int) replicas.get(partition).getState().getSchema().getRevision() - 1);
         }
 
         private void applyNextVersion(int partition) {
             int index = versions.indexOf(getVersion(partition)) + 1;
             if (index < versions.size()) {
+                index = random.nextInt(3) == 0 ? random.nextInt(index, versions.size()) : index;
                 replicas.get(partition).applySchema(versions.get(index).schema(), clock);
                 scannedBatches.remove(partition);
                 if (replicas.get(partition).getState().findBackfillBatch() != null) {
