@@ -87,6 +87,15 @@ RocksDB's `verifyChecksum` cannot be paced from Java, so the scrub iterates over
 blocks, but not RocksDB's own filter blocks.
 
 Damage that a lookup finds stops the node. The scrub must not do that: with another zone down it would turn a latent fault into an outage.
-Replacing only the store fails too, because a peer's checkpoint is at another index than the changes in memory continue from. The scrub
-instead deletes and creates the replica as a move does, and only while both peers are current. If the peer that then serves the copy has
-undetected damage as well, it resets too, and the partition waits for `node accept-data-loss` although the third copy is complete.
+
+In 0.1.0 the scrub deleted and created the replica as a move does, once the status showed both peers as current. Two nodes could see that at
+the same time, and both delete their logs. This was found by reading. A lock in the metadata group would have ordered them, but each rebuild would
+still have been a lost disk for as long as it ran.
+
+A repair now uses the path of a lagging follower, which replaces the checkpoint and the state in memory and keeps the log. The obstacle was that the peer's
+checkpoint must not be behind what the replica has applied. So the owner's grant first stops the follower's apply, the owner then checkpoints, and the
+copy starts when that checkpoint has caught up. The owner grants one repair at a time, and only if it is intact; damage counts against ownership. It
+does not count as a shortage, because two shortages cancel and a damaged owner would then stay. The cost is space for a second copy of the partition.
+
+Damage that a lookup, transfer or backup finds is still recorded on disk, so a restart before the repair resets the partition. That replica is then
+known to be lost, and its files are set aside.

@@ -13,10 +13,11 @@ but does not vote, count in a quorum or confirm a read. It becomes verified when
 1. Both peers have answered its nonce with their epoch and last entry, after syncing them. Before answering, a peer drops that
    replica's votes and acknowledgements.
 2. Its durable log is at least as up to date as the best answer. It gets entries from the owner or, if there is none, from that peer.
-3. The replicas known to have lost their disks are not a majority, unless the highest epoch is 0, as in a new cluster.
+3. Every answer counts. A lost replica counts only the answers of verified peers. Its own answer counts only once it has both, and then
+   names the best of the three logs.
 4. It has synced the highest epoch, with its vote in that epoch marked as used.
 
-[Membership changes](membership.md) add rules for learners and for a voter that restarts during a move.
+A [clean reboot](clean-reboot.md) needs only one peer. [Membership changes](membership.md) add rules for learners and for a voter that restarts during a move.
 
 "Lost" is part of the hard state, so a restart does not turn an emptied disk into a merely unverified one.
 
@@ -30,7 +31,7 @@ These came from reasoning while writing the code, not from failing seeds.
 | How are incarnations ordered, if a wiped disk cannot count them? | They are not. They are random, and the party that relies on a reply checks an echo: votes and read proofs echo the requester's incarnation, and acknowledgements echo a session number that the owner raises at each new nonce. |
 | Is one "verified" flag per follower enough? | No. A delayed verified acknowledgement could then validate the index of a later unverified one, so the owner takes the index only from verified acknowledgements. |
 | Is copying from a peer that is not an owner safe? | Yes, if its log is more up to date at the time of each batch. It then holds every committed entry that the copier holds. |
-| What is a new cluster? | At first "every log is empty". That also matched two lost disks beside a replica that had voted but stored nothing, so it is now "epoch 0". |
+| What is a new cluster? | At first "every log is empty". That also matched two lost disks beside a replica that had voted but stored nothing, so 0.1.0 used "epoch 0". That matched three lost disks. Now [the operator says it](cluster-creation.md). |
 
 ## Accepting data loss
 
@@ -47,8 +48,38 @@ distrust after a reboot each failed within 100 seeds (`simulator.md`).
 Three parts were removed without failing 5,000 seeds: dropping earlier votes, dropping earlier acknowledgements, and not voting in the adopted
 epoch. Their windows may be too narrow for random faults, or other parts may cover them with three voters. They stay, with directed tests.
 
+## What 0.1.0 got wrong
+
+| Fault | Cause | Change |
+|---|---|---|
+| One old, one empty and one lagging disk refunded 60 of 60 charges twice | Rule 3 waited only if two disks were *known* to be lost. An old disk on a rebooted machine is not known to be. | The present rule 3 |
+| One replica set of six nodes returned empty, and was healthy | Epoch 0 passed for a new cluster | [Cluster creation](cluster-creation.md) |
+| A marker outside tmpfs was restored with the data, and vouched for it | Only its path was checked | It needs tmpfs, and holds a hash of the boot id, its device and its inode. The check compares device numbers, because the JDK looks a mount up by its path. |
+
+The checkers missed the first two because nothing produced them. The simulator's injector refused a second disk fault while one awaited repair,
+and the fault suite waited for full recovery after each fault. Both treated paired faults as outside the promise, although the promise there is
+to wait. The simulator also started its clusters from empty disks, so it depended on the epoch 0 rule. It models the marker as memory, so only
+`MarkerFileTest` covers the third.
+
+Both now end with paired faults. With each fault put back:
+
+| Fault | Simulator | Fault suite |
+|---|---|---|
+| Waits only for two known losses | 10 of the first 45 seeds fail, the first at seed 10: two owners of one epoch, or a denied event | Fails at the first `old-and-empty-disk`, with 14,711 violations |
+| Epoch 0 is new | 10 of the first 53 seeds fail, the first at seed 1: a denied event | Fails at the first `empty-replica-set`, with 9,459 violations |
+| A lost replica reports its own log instead of the best | Not caught in 1,500 seeds; a directed test catches it | Not run |
+
+The stricter rule has a price: a lost disk beside a reboot waits for the operator even if nothing is missing. Counting a lost replica's answer
+once it has both others limits that to the moment before those answers, instead of the whole rebuild. The simulator found no lost write after its operator had accepted such a
+wait with all nodes up. The price also broke a documented use: `cluster stop` deleted the markers, so a later start with one emptied directory waited. It now keeps them.
+
+A partition with three empty disks has no record of its timeline. A second such loss started timeline 1 again, and a surviving merchant
+ignored the new event, whose delta number it had seen. Destinations already send their delivered numbers to every source replica, so the new
+timeline now also skips the one that those belong to.
+
 ## Limits
 
-- An old backup restored together with a reboot is not known to be lost. Two of those at once, or one beside a lost disk, can lose
-  acknowledged writes without any wait for the operator.
-- A reboot while another zone is down waits for that zone. Trusting a consistent disk instead failed 10 of 157 seeds.
+- Two old disks that are restored together with reboots can lose acknowledged writes without any wait. Requiring two verified peers for every proof
+  would close that, and would make each power loss on all nodes wait for an operator.
+- A power loss while another zone is down waits for that zone. Trusting a consistent disk instead failed 10 of 157 seeds.
+- If all three disks of a partition are lost a second time and no surviving partition has a delta from the lost timeline, its epochs and offsets are used again.
