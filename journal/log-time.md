@@ -29,6 +29,10 @@ and the other checker compared a token only with the source offsets.
 
 Seed numbers change with the workload. A random run has one node with wrong clocks, so `ClockScenariosTest` scripts the cases with two and three.
 
+The fault suite, with seed 1 on real processes, failed at its first `clock-step` with the clock defect put back: log time ran ahead, and status did not recover.
+The token defect was harder to reach. At 4,000 authorizations/s it passed twice, with pauses and with link cuts, probably because a partition's own deltas then
+hold the read back anyway. With `--rate 50 --set merchant_read_ratio=60 --set max_staleness=2s --faults link-cut,follower-lag` it gave two violations, and the fixed build none.
+
 ## Cluster time
 
 A shard requests its peers' clocks, and measures a sample's age from the **request**, because a reply can wait in a queue for any time. It
@@ -66,6 +70,9 @@ The repair needs all three clocks. With two, a pair of slow clocks would set a r
 Three other places assumed that log time rises. The sweeper would have stopped. The start of the last snapshot pass would have made newer window
 segments look obsolete. And clients sort a page of outcomes by time, so a page now ends where the time drops.
 
+A cluster of 0.1.0 whose log time was a day ahead was upgraded. Its cards counted new events at once, and were marked incomplete for 5 minutes. Its merchants counted
+nothing, because the old checkpoint has no event times for secondary keys. Dropping `count_5m` and adding it with a backfill gave the exact count of 200 on both.
+
 ## The retention horizon
 
 One replicated time decides which events are refused, absent and deleted. After a jump of an hour, a logged command pauses it for a day of log time.
@@ -81,6 +88,7 @@ the change now makes a purge due.
 |---|---|
 | `staleness_ms` | It was understated when the monotonic clock lost time. A replica now compares its two clocks at every read. If both stop together, it still cannot tell. |
 | Elections, request deadlines, pacing, checkpoint intervals | Too early or too late, which costs time and no answer. The simulator covers those of the engine. |
+| A backward step of the monotonic clock | The event loop's write pacing slept for the whole step, so the node did not stop on SIGTERM. With that fixed, 590 reads waited for their timeout. The node now refuses them, and asks for a restart. |
 | Expiry of a transfer's files | It deletes only links and partial copies (read, not tested). |
 | Window sweeps, segment deletion, purges | They use log time or the horizon. |
 | Audit records, log lines, certificate validity | They use the local wall clock. |
