@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
-import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.report.LoadReport;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.nio.file.Path;

@@ -19,7 +19,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
 import com.nivaro.velocity.testkit.lab.ZoneLab.CutScope;
-import com.nivaro.velocity.testkit.load.LoadReport;
+import com.nivaro.velocity.testkit.report.LoadReport;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;

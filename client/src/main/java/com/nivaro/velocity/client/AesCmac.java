@@ -1,8 +1,8 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.HashKey;
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.protocol.hashing.HashKey;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;

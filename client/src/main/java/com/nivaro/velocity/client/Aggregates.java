@@ -1,8 +1,8 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,14 +1,14 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.BackupStep;
-import com.nivaro.velocity.protocol.BackupTicket;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.BackupStep;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;

@@ -1,16 +1,16 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.StreamHashing;
-import com.nivaro.velocity.protocol.UnroutedRequest;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.Welcome;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import com.nivaro.velocity.protocol.frame.Welcome;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,16 +1,16 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.StreamHashing;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.Welcome;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.Welcome;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;

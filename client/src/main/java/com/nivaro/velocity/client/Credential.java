@@ -1,8 +1,8 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.Hashes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;

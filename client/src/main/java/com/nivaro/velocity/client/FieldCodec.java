@@ -1,13 +1,13 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.OpaqueText;
 import com.nivaro.velocity.protocol.Timeline;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.Hashes;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.IntStream;

@@ -2,10 +2,10 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 
 /** The start of every answer to a read. */
 record ReadHeader(Position position, long asOf, boolean stale, long stalenessMillis) {

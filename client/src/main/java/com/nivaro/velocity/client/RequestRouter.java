@@ -1,11 +1,11 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.UnroutedRequest;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -32,7 +32,7 @@ public final class RequestRouter {
      *
      * @param schemaVersion the latest version that the request's sender has been told
      * @param pinnedNodeId the node that must answer a read, or {@code NodeAddress.NO_NODE}
-     * @throws com.nivaro.velocity.protocol.MalformedDataException if {@code body} is malformed
+     * @throws com.nivaro.velocity.protocol.codec.MalformedDataException if {@code body} is malformed
      */
     public CompletableFuture<RoutedAnswer> routeRequest(
             FrameType type, ByteReader body, long schemaVersion, int pinnedNodeId, long deadlineNanos) {

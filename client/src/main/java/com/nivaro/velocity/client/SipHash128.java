@@ -1,6 +1,6 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import java.util.UUID;
 
 /**

@@ -1,11 +1,11 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.HashAlgorithm;
-import com.nivaro.velocity.protocol.HashKey;
-import com.nivaro.velocity.protocol.StreamHashing;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
+import com.nivaro.velocity.protocol.hashing.HashKey;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;

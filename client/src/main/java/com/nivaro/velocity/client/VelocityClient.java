@@ -1,11 +1,7 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.BackupStep;
-import com.nivaro.velocity.protocol.BackupTicket;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
@@ -13,6 +9,10 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.BackupStep;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -1,15 +1,15 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.Hello;
-import com.nivaro.velocity.protocol.LittleEndian;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
-import com.nivaro.velocity.protocol.Welcome;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.Welcome;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,12 +1,12 @@
 package com.nivaro.velocity.client;
 
-import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Responses;
 import java.net.Socket;
 import java.util.Map;
 import java.util.function.Consumer;

@@ -3,9 +3,9 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;

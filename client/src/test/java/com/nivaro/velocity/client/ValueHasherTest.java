@@ -3,9 +3,9 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.protocol.HashAlgorithm;
-import com.nivaro.velocity.protocol.HashKey;
-import com.nivaro.velocity.protocol.StreamHashing;
+import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
+import com.nivaro.velocity.protocol.hashing.HashKey;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.math.BigInteger;
 import java.util.HexFormat;
 import java.util.List;

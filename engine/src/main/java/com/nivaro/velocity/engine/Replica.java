@@ -1,25 +1,46 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.engine.checkpoint.BackupRecorder;
+import com.nivaro.velocity.engine.checkpoint.Checkpointer;
+import com.nivaro.velocity.engine.context.PeerMessageType;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.context.TrackedStorage;
+import com.nivaro.velocity.engine.delta.DeltaSender;
+import com.nivaro.velocity.engine.delta.OutboxAge;
+import com.nivaro.velocity.engine.delta.OutboxTrimmer;
+import com.nivaro.velocity.engine.delta.SourceProofResponder;
+import com.nivaro.velocity.engine.forwarding.ForwardedWriteReceiver;
+import com.nivaro.velocity.engine.forwarding.WriteForwarder;
+import com.nivaro.velocity.engine.host.RecoveredPartition;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.engine.read.Freshness;
+import com.nivaro.velocity.engine.read.PrimaryFreshness;
+import com.nivaro.velocity.engine.read.ReadQueue;
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.engine.write.DeltaReceiver;
+import com.nivaro.velocity.engine.write.Owner;
+import com.nivaro.velocity.engine.write.PendingWrite;
+import com.nivaro.velocity.engine.write.WriteAdmission;
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.raft.Membership;
-import com.nivaro.velocity.raft.RaftHost;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.raft.context.RaftHost;
+import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One partition on one node: joins its replication, state, checkpoints, reads and writes. */
-final class Replica implements RaftHost, AutoCloseable {
+public final class Replica implements RaftHost, AutoCloseable {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -72,7 +93,7 @@ final class Replica implements RaftHost, AutoCloseable {
         nextSweepNanos = nowNanos;
     }
 
-    int getPartition() {
+    public int getPartition() {
         return partition;
     }
 
@@ -80,15 +101,15 @@ final class Replica implements RaftHost, AutoCloseable {
         return raft;
     }
 
-    PartitionState getState() {
+    public PartitionState getState() {
         return state;
     }
 
-    ReadQueue getReads() {
+    public ReadQueue getReads() {
         return reads;
     }
 
-    Checkpointer getCheckpointer() {
+    public Checkpointer getCheckpointer() {
         return checkpointer;
     }
 
@@ -96,8 +117,7 @@ final class Replica implements RaftHost, AutoCloseable {
         return sourceProofResponder;
     }
 
-    @Nullable
-    Owner getOwner() {
+    public @Nullable Owner getOwner() {
         return owner;
     }
 
@@ -120,8 +140,7 @@ final class Replica implements RaftHost, AutoCloseable {
     }
 
     /** Returns null unless this replica is the owner and can log deltas now. */
-    @Nullable
-    DeltaReceiver findDeltaReceiver() {
+    public @Nullable DeltaReceiver findDeltaReceiver() {
         return owner != null && raft.canPropose() && writeAdmission.findLogOverload() == null
                 ? owner.getDeltaReceiver()
                 : null;
@@ -134,7 +153,7 @@ final class Replica implements RaftHost, AutoCloseable {
         }
     }
 
-    void skipLostDeltas(int source, long trimmedSequence, long nowNanos) {
+    public void skipLostDeltas(int source, long trimmedSequence, long nowNanos) {
         if (owner != null && raft.canPropose()) {
             owner.getDeltaReceiver().skipLostDeltas(source, trimmedSequence, nowNanos);
         }
@@ -288,7 +307,7 @@ final class Replica implements RaftHost, AutoCloseable {
 
     @Override
     public long getReturnOffsetNanos() {
-        return ReturnSchedule.computeOffsetNanos(context.getLayout(), partition);
+        return FailbackSchedule.computeOffsetNanos(context.getLayout(), partition);
     }
 
     @Override

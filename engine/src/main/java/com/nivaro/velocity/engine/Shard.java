@@ -1,17 +1,32 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.engine.context.BackfillPacer;
+import com.nivaro.velocity.engine.context.ClockSampler;
+import com.nivaro.velocity.engine.context.LayoutHolder;
+import com.nivaro.velocity.engine.context.PeerMessageType;
+import com.nivaro.velocity.engine.context.PeerMessenger;
+import com.nivaro.velocity.engine.context.SchemaHolder;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.host.ClientSession;
+import com.nivaro.velocity.engine.host.Operation;
+import com.nivaro.velocity.engine.host.RecoveredPartition;
+import com.nivaro.velocity.engine.host.ShardConfig;
+import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.engine.request.RequestMeter;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.raft.Membership;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -27,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * #poll}, and then submits the log writes and sends the buffers. Every method is called on that one thread.
  */
 public final class Shard implements AutoCloseable {
-    static final long NO_DEADLINE = Long.MAX_VALUE;
+    public static final long NO_DEADLINE = Long.MAX_VALUE;
 
     private static final long MEASUREMENT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -78,7 +93,7 @@ public final class Shard implements AutoCloseable {
      * Returns the first multiple of {@code intervalNanos} after {@code nanos}. Periodic work that is scheduled this way
      * falls due together on all shards of a node, and so shares wake-ups and socket writes.
      */
-    static long getNextMultiple(long nanos, long intervalNanos) {
+    public static long getNextMultiple(long nanos, long intervalNanos) {
         return nanos - Math.floorMod(nanos, intervalNanos) + intervalNanos;
     }
 

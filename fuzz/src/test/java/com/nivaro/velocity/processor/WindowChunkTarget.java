@@ -3,7 +3,8 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.List;
 
 /** Replays a chunk of window inputs. What is accepted must survive an append and a sweep. */

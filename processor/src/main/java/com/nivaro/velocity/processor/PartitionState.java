@@ -1,13 +1,32 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.aggregate.WindowInputLog;
+import com.nivaro.velocity.processor.apply.AnswerSink;
+import com.nivaro.velocity.processor.apply.BackfillBatch;
+import com.nivaro.velocity.processor.apply.EntryApplier;
+import com.nivaro.velocity.processor.apply.SchemaApplier;
+import com.nivaro.velocity.processor.delta.Inbox;
+import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.processor.request.EmptyWrite;
+import com.nivaro.velocity.processor.request.PreparedRead;
+import com.nivaro.velocity.processor.request.PreparedWrite;
+import com.nivaro.velocity.processor.request.ReadRequests;
+import com.nivaro.velocity.processor.request.RequestValidator;
+import com.nivaro.velocity.processor.request.SchemaProgressRead;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.CheckpointMetadata;
+import com.nivaro.velocity.processor.state.EventExpiry;
+import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -178,7 +197,7 @@ public final class PartitionState implements AutoCloseable {
         return components.outbox().getTrimmedSequence(destination);
     }
 
-    /** Writes the sized {@link KeyFingerprints} of the last deltas after {@code afterSequence}, up to {@code maxCount}. */
+    /** Writes the sized {@code KeyFingerprints} of the last deltas after {@code afterSequence}, up to {@code maxCount}. */
     public void writeKeyFingerprints(int destination, long afterSequence, int maxCount, ByteWriter out) {
         components.outbox().writeKeyFingerprints(destination, afterSequence, maxCount, out);
     }

@@ -3,9 +3,9 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

@@ -1,10 +1,16 @@
 package com.nivaro.velocity.processor;
 
+import com.nivaro.velocity.processor.aggregate.AggregatedEvent;
+import com.nivaro.velocity.processor.aggregate.ColumnStore;
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.WindowOperation;
+import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;

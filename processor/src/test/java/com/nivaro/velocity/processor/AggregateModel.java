@@ -1,6 +1,6 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.protocol.AggregateValues;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.LocalDate;

@@ -4,12 +4,13 @@ import static com.nivaro.velocity.processor.RandomAggregates.KEY_FIELDS;
 import static com.nivaro.velocity.processor.RandomAggregates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.request.PreparedAppend;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
-import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
@@ -16,7 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the answers of {@code docs/protocol.md}. */
-final class Answers {
+public final class Answers {
     record Append(Position position, long asOf, @Nullable Position original, List<Object> aggregates) {}
 
     record Outcome(
@@ -45,7 +45,7 @@ final class Answers {
         return answer;
     }
 
-    static List<Object> readAggregates(ByteReader reader) {
+    public static List<Object> readAggregates(ByteReader reader) {
         return Stream.generate(() -> AggregateValues.read(reader))
                 .limit(reader.readCount())
                 .toList();

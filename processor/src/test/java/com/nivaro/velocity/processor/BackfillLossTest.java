@@ -3,12 +3,12 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

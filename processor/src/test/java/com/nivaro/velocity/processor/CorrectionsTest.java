@@ -1,10 +1,10 @@
 package com.nivaro.velocity.processor;
 
-import static com.nivaro.velocity.protocol.FrameType.APPEND;
-import static com.nivaro.velocity.protocol.FrameType.DECIDE;
+import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
+import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

@@ -1,17 +1,18 @@
 package com.nivaro.velocity.processor;
 
-import static com.nivaro.velocity.protocol.FrameType.APPEND;
-import static com.nivaro.velocity.protocol.FrameType.DECIDE;
+import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
+import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.LimitModel.Charge;
 import com.nivaro.velocity.processor.LimitModel.Expectation;
 import com.nivaro.velocity.processor.LimitModel.Request;
+import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

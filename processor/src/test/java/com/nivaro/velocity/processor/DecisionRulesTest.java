@@ -1,15 +1,21 @@
 package com.nivaro.velocity.processor;
 
-import static com.nivaro.velocity.protocol.FrameType.APPEND;
-import static com.nivaro.velocity.protocol.FrameType.DECIDE;
+import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
+import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.decision.DecisionEvaluator;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;

@@ -1,16 +1,16 @@
 package com.nivaro.velocity.processor;
 
-import static com.nivaro.velocity.protocol.FrameType.APPEND;
-import static com.nivaro.velocity.protocol.FrameType.BIND;
-import static com.nivaro.velocity.protocol.FrameType.DECIDE;
+import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
+import static com.nivaro.velocity.protocol.frame.FrameType.BIND;
+import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;

@@ -2,11 +2,13 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

@@ -3,12 +3,12 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -3,13 +3,13 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.processor.schema.RollbackText;
+import com.nivaro.velocity.processor.compiler.RollbackText;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;

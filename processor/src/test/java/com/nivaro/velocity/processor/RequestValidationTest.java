@@ -1,19 +1,19 @@
 package com.nivaro.velocity.processor;
 
 import static com.nivaro.velocity.protocol.ErrorCode.INVALID_INPUT;
-import static com.nivaro.velocity.protocol.FrameType.APPEND;
-import static com.nivaro.velocity.protocol.FrameType.BIND;
-import static com.nivaro.velocity.protocol.FrameType.DECIDE;
-import static com.nivaro.velocity.protocol.FrameType.READ_AGGREGATES;
+import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
+import static com.nivaro.velocity.protocol.frame.FrameType.BIND;
+import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
+import static com.nivaro.velocity.protocol.frame.FrameType.READ_AGGREGATES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;

@@ -4,8 +4,8 @@ import com.nivaro.velocity.processor.schema.DecisionDefinition;
 import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.StreamDefinition;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -15,7 +15,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes request bodies by name, without validating them. */
-record Requests(Schema schema, int streamId) {
+public record Requests(Schema schema, int streamId) {
     static Schema loadExampleSchema() {
         return loadSchema("payments.yaml");
     }
@@ -39,7 +39,7 @@ record Requests(Schema schema, int streamId) {
         return schema.getStreams().get(streamId);
     }
 
-    byte[] encodeAppend(String id, String key, @Nullable Long time, Map<String, ?> fields) {
+    public byte[] encodeAppend(String id, String key, @Nullable Long time, Map<String, ?> fields) {
         ByteWriter body = new ByteWriter().writeVarLong(streamId).writeBoolean(time != null);
         writeText(writeText(body, id), key);
         if (time != null) {
@@ -68,7 +68,7 @@ record Requests(Schema schema, int streamId) {
         return writeText(new ByteWriter().writeVarLong(streamId), key).toByteArray();
     }
 
-    byte[] encodeDecision(
+    public byte[] encodeDecision(
             String name, String idempotencyKey, String key, @Nullable String eventId, Map<String, ?> parameters) {
         int decisionId = getDecisionId(name);
         ByteWriter body = new ByteWriter().writeVarLong(streamId).writeVarLong(decisionId);
@@ -80,7 +80,7 @@ record Requests(Schema schema, int streamId) {
                 .toByteArray();
     }
 
-    byte[] encodeAggregatesRead(int keyIndex, String key, boolean listsSources) {
+    public byte[] encodeAggregatesRead(int keyIndex, String key, boolean listsSources) {
         return writeText(
                         new ByteWriter()
                                 .writeVarLong(streamId)
@@ -103,7 +103,7 @@ record Requests(Schema schema, int streamId) {
                 .toByteArray();
     }
 
-    static byte[] encodeText(String text) {
+    public static byte[] encodeText(String text) {
         return writeText(new ByteWriter(), text).toByteArray();
     }
 

@@ -3,8 +3,8 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;

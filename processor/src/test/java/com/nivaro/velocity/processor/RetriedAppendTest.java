@@ -1,13 +1,17 @@
 package com.nivaro.velocity.processor;
 
-import static com.nivaro.velocity.protocol.FrameType.APPEND;
+import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.request.PreparedAppend;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

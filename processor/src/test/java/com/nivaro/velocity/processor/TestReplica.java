@@ -2,14 +2,20 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.apply.AnswerSink;
+import com.nivaro.velocity.processor.apply.BackfillBatch;
+import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.request.PreparedRead;
+import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -19,8 +25,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One replica with an in-memory log and checkpoint storage, driven as the engine drives it. */
-final class TestReplica implements AutoCloseable {
-    static final long EPOCH = 3;
+public final class TestReplica implements AutoCloseable {
+    public static final long EPOCH = 3;
 
     /** The bytes of an answer, or a refusal. */
     record Result(byte[] answer, @Nullable VelocityException refusal) {
@@ -46,23 +52,23 @@ final class TestReplica implements AutoCloseable {
     private int openCutIndex;
     private PartitionState state;
 
-    TestReplica(Schema schema, int partition, int partitionCount, long hashSeed) {
+    public TestReplica(Schema schema, int partition, int partitionCount, long hashSeed) {
         this.schema = schema;
         this.partition = partition;
         this.partitionCount = partitionCount;
         state = new PartitionState(schema, partition, partitionCount, hashSeed, null);
     }
 
-    static ByteWriter beginEntry(long time) {
+    public static ByteWriter beginEntry(long time) {
         return new ByteWriter().writeByte(0).writeLong(time);
     }
 
-    PartitionState getState() {
+    public PartitionState getState() {
         return state;
     }
 
     /** Logs and applies one request; a refusal is thrown. */
-    ByteReader executeWrite(FrameType type, byte[] body, long time) {
+    public ByteReader executeWrite(FrameType type, byte[] body, long time) {
         ByteWriter entry = beginEntry(time);
         writeCommand(state.prepareWrite(type, new ByteReader(body)), time, entry);
         List<Result> results = applyAsOwner(entry);
@@ -70,11 +76,11 @@ final class TestReplica implements AutoCloseable {
         return results.getFirst().openAnswer();
     }
 
-    void writeCommand(PreparedWrite write, long time, ByteWriter entry) {
+    public void writeCommand(PreparedWrite write, long time, ByteWriter entry) {
         write.writeCommand(findRecords(write.getRecordKeys()), time, entry);
     }
 
-    ByteReader executeRead(FrameType type, byte[] body, long asOf) {
+    public ByteReader executeRead(FrameType type, byte[] body, long asOf) {
         PreparedRead read = state.prepareRead(type, new ByteReader(body));
         ByteWriter answer = new ByteWriter();
         read.writeAnswer(findRecords(read.getRecordKeys()), asOf, answer);
@@ -104,7 +110,7 @@ final class TestReplica implements AutoCloseable {
         return results;
     }
 
-    void applyEntry(ByteWriter entry, @Nullable AnswerSink sink) {
+    public void applyEntry(ByteWriter entry, @Nullable AnswerSink sink) {
         log.add(entry.toByteArray());
         try {
             state.applyEntry(EPOCH, log.getLast(), 1, sink);
@@ -114,7 +120,7 @@ final class TestReplica implements AutoCloseable {
     }
 
     /** Begins a checkpoint, or completes the one that has begun. */
-    void advanceCheckpoint() {
+    public void advanceCheckpoint() {
         if (openCut == null) {
             openCut = state.beginCheckpoint();
             openCutIndex = log.size();
@@ -173,7 +179,7 @@ final class TestReplica implements AutoCloseable {
     }
 
     /** Returns the size of the window chunks that a restart would replay. */
-    long getWindowChunkBytes() {
+    public long getWindowChunkBytes() {
         return segments.stream()
                 .flatMap(segment -> segment.chunks().stream())
                 .mapToLong(chunk -> chunk.length)
@@ -181,7 +187,7 @@ final class TestReplica implements AutoCloseable {
     }
 
     /** Discards the memory, restores the last completed checkpoint and applies the log after it. */
-    void restartReplica(long hashSeed) {
+    public void restartReplica(long hashSeed) {
         state.close();
         openCut = null;
         state = new PartitionState(schema, partition, partitionCount, hashSeed, metadata);

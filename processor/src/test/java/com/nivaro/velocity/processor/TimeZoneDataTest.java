@@ -1,13 +1,13 @@
 package com.nivaro.velocity.processor;
 
-import static com.nivaro.velocity.protocol.FrameType.APPEND;
+import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.schema.OutdatedTimeZones;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.zone.ZoneRules;

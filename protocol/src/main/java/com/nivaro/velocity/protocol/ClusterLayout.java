@@ -1,6 +1,9 @@
 package com.nivaro.velocity.protocol;
 
 import com.nivaro.velocity.protocol.Placement.Location;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

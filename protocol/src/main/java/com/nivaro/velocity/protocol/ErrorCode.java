@@ -1,5 +1,6 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Locale;
 
 /** Why a request failed. Only {@link #OUTCOME_UNKNOWN} leaves open whether a write took effect. */

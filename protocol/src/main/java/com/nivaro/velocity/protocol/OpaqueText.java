@@ -1,5 +1,10 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Base64;
 import java.util.function.Function;
 

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

@@ -1,5 +1,8 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
 /**
  * A step of a rebalancing plan that has not started: {@code nodeId} takes over its zone's replica of {@code partition},
  * or the partition's ownership.

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+
 /**
  * A point in one partition's input.
  *

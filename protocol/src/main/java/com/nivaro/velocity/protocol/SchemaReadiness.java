@@ -1,5 +1,7 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 
 /**
@@ -24,11 +26,11 @@ public record SchemaReadiness(long revision, boolean canSwitch, List<ColumnRefer
         }
     }
 
-    static SchemaReadiness read(ByteReader reader) {
+    public static SchemaReadiness read(ByteReader reader) {
         return new SchemaReadiness(reader.readVarLong(), reader.readBoolean(), reader.readList(ColumnReference::read));
     }
 
-    void write(ByteWriter writer) {
+    public void write(ByteWriter writer) {
         writer.writeVarLong(revision).writeBoolean(canSwitch).writeList(damagedColumns, ColumnReference::write);
     }
 }

@@ -1,11 +1,13 @@
 package com.nivaro.velocity.protocol;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * The answer to {@link FrameType#STATUS}.
+ * The answer to {@code FrameType#STATUS}.
  *
  * @param counters named totals and sizes, which add up over the shards of a node
  */

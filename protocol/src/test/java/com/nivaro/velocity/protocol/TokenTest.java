@@ -3,6 +3,7 @@ package com.nivaro.velocity.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -4,6 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.Welcome;
+import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
+import com.nivaro.velocity.protocol.hashing.HashKey;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;

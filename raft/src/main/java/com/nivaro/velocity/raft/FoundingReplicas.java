@@ -1,6 +1,7 @@
 package com.nivaro.velocity.raft;
 
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.raft.log.HardState;
 
 /** Distinguishes the replicas of a new cluster from lost ones. A replica without a hard state always counts as lost. */
 public final class FoundingReplicas {

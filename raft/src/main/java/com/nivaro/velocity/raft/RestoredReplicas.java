@@ -1,6 +1,9 @@
 package com.nivaro.velocity.raft;
 
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.raft.log.HardState;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogStorage;
 
 /** Prepares the log of a replica whose checkpoint was restored from a backup. */
 public final class RestoredReplicas {

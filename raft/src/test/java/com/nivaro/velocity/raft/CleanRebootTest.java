@@ -1,9 +1,12 @@
 package com.nivaro.velocity.raft;
 
-import static com.nivaro.velocity.raft.RecoveredLog.Condition.UNVERIFIED;
-import static com.nivaro.velocity.raft.RecoveredLog.Condition.VERIFIED;
+import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.UNVERIFIED;
+import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.quorum.Member;
+import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

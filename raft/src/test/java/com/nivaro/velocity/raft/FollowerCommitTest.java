@@ -2,6 +2,8 @@ package com.nivaro.velocity.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.raft.context.FreshnessRounds;
+import com.nivaro.velocity.raft.context.RaftOptions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;

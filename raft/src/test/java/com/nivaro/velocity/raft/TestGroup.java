@@ -2,7 +2,11 @@ package com.nivaro.velocity.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.raft.message.Message;
+import com.nivaro.velocity.raft.quorum.Member;
+import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,29 +14,29 @@ import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 
 /** Three replicas that advance in steps of one millisecond. A message takes one step. Node 1 is preferred. */
-final class TestGroup {
+public final class TestGroup {
     private static final int TIMEOUT_STEP_COUNT = 20_000;
 
     private record Envelope(int fromNodeId, int toNodeId, byte[] body) {}
 
-    Membership membership;
+    public Membership membership;
     final RaftOptions options;
-    final List<TestNode> nodes = List.of(new TestNode(this, 1), new TestNode(this, 2), new TestNode(this, 3));
+    public final List<TestNode> nodes = List.of(new TestNode(this, 1), new TestNode(this, 2), new TestNode(this, 3));
 
     /** Given the sender and the receiver, decides whether a message is lost. */
-    BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
+    public BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
 
     /** Given the receiver, decides whether a message is lost for good. */
-    BiPredicate<Integer, Message> isMessageLost = (_, _) -> false;
+    public BiPredicate<Integer, Message> isMessageLost = (_, _) -> false;
 
-    long nowNanos;
+    public long nowNanos;
     long startCount;
-    long highestOwnedEpoch;
+    public long highestOwnedEpoch;
 
     private final List<Envelope> messages = new ArrayList<>();
     private final List<Envelope> lostMessages = new ArrayList<>();
 
-    TestGroup(RaftOptions options, String... zones) {
+    public TestGroup(RaftOptions options, String... zones) {
         this.options = options;
         membership = Membership.createInitial(
                 nodes.stream()
@@ -42,7 +46,7 @@ final class TestGroup {
         nodes.forEach(TestNode::startAsFounder);
     }
 
-    static TestGroup startGroup() {
+    public static TestGroup startGroup() {
         return startGroup(RaftOptions.DEFAULTS);
     }
 
@@ -54,46 +58,46 @@ final class TestGroup {
         return group;
     }
 
-    TestNode getNode(int nodeId) {
+    public TestNode getNode(int nodeId) {
         return nodes.get(nodeId - 1);
     }
 
-    RaftReplica getReplica(int nodeId) {
+    public RaftReplica getReplica(int nodeId) {
         return getNode(nodeId).replica;
     }
 
-    void isolateNode(int nodeId) {
+    public void isolateNode(int nodeId) {
         isLinkCut = (from, to) -> from == nodeId || to == nodeId;
     }
 
-    void healLinks() {
+    public void healLinks() {
         isLinkCut = (_, _) -> false;
     }
 
-    Optional<TestNode> findOwner() {
+    public Optional<TestNode> findOwner() {
         return nodes.stream()
                 .filter(node ->
                         node.isRunning && node.replica.canPropose() && node.replica.getEpoch() == highestOwnedEpoch)
                 .findFirst();
     }
 
-    TestNode waitForOwner() {
+    public TestNode waitForOwner() {
         waitUntil(() -> findOwner().isPresent());
         return findOwner().orElseThrow();
     }
 
-    void proposeValue(int value) {
+    public void proposeValue(int value) {
         waitForOwner().replica.propose(new byte[] {0, (byte) value});
     }
 
-    void commitValue(int value) {
+    public void commitValue(int value) {
         TestNode owner = waitForOwner();
         proposeValue(value);
         waitUntil(() -> owner.appliedValues.contains(value));
     }
 
     /** Returns the simulated milliseconds until {@code condition} held. */
-    int waitUntil(BooleanSupplier condition) {
+    public int waitUntil(BooleanSupplier condition) {
         int stepCount = 0;
         for (; !condition.getAsBoolean(); stepCount++) {
             assertThat(stepCount).as("steps until the condition holds").isLessThan(TIMEOUT_STEP_COUNT);
@@ -102,7 +106,7 @@ final class TestGroup {
         return stepCount;
     }
 
-    void runForMillis(int millis) {
+    public void runForMillis(int millis) {
         for (int step = 0; step < millis; step++) {
             nowNanos += 1_000_000;
             List<Envelope> arrived = List.copyOf(messages);

@@ -1,6 +1,11 @@
 package com.nivaro.velocity.raft;
 
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.raft.context.RaftHost;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,24 +15,24 @@ import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 
 /** A replica's host and disk. Writes become durable one step after they are made, unless the disk is stalled. */
-final class TestNode implements RaftHost, LogStorage {
-    final int id;
-    final List<Integer> appliedValues = new ArrayList<>();
-    RaftReplica replica;
-    boolean isRunning;
+public final class TestNode implements RaftHost, LogStorage {
+    public final int id;
+    public final List<Integer> appliedValues = new ArrayList<>();
+    public RaftReplica replica;
+    public boolean isRunning;
     boolean isPaused;
-    boolean isDiskStalled;
+    public boolean isDiskStalled;
     boolean isShortOfResources;
     boolean isCatchingUp;
-    IntPredicate isPeerReachable = _ -> true;
+    public IntPredicate isPeerReachable = _ -> true;
     long returnOffsetNanos;
-    boolean isMarkedVerified;
-    boolean hasDamagedCheckpoint;
+    public boolean isMarkedVerified;
+    public boolean hasDamagedCheckpoint;
     int suspensionPeerId;
     int storageReadCount;
     long releasedIndex;
-    long peerNeededIndex;
-    int fetchSourceId;
+    public long peerNeededIndex;
+    public int fetchSourceId;
 
     private final TestGroup group;
     private final ByteWriter message = new ByteWriter();
@@ -42,12 +47,12 @@ final class TestNode implements RaftHost, LogStorage {
         this.id = id;
     }
 
-    void start(RecoveredLog.Condition condition) {
+    public void start(RecoveredLog.Condition condition) {
         start(condition, LogPoint.EMPTY);
     }
 
     /** Starts a new process, which loses the unsynced writes of the last. */
-    void start(RecoveredLog.Condition condition, LogPoint checkpoint) {
+    public void start(RecoveredLog.Condition condition, LogPoint checkpoint) {
         unsyncedWrites.clear();
         pendingReads.clear();
         appliedValues.clear();
@@ -58,26 +63,26 @@ final class TestNode implements RaftHost, LogStorage {
         isRunning = true;
     }
 
-    void startAsFounder() {
+    public void startAsFounder() {
         entries.clear();
         hardState = FoundingReplicas.encodeHardState();
         start(RecoveredLog.Condition.UNVERIFIED);
     }
 
-    void startWithEmptyDisk() {
+    public void startWithEmptyDisk() {
         entries.clear();
         hardState = new byte[0];
         start(RecoveredLog.Condition.LOST);
     }
 
     /** Starts a new process without the marker. */
-    void reboot() {
+    public void reboot() {
         suspensionPeerId = 0;
         start(RecoveredLog.Condition.UNVERIFIED);
     }
 
     /** Returns an action that puts the present disk back, and reboots. */
-    Runnable copyDisk() {
+    public Runnable copyDisk() {
         Map<Long, LogEntry> copiedEntries = Map.copyOf(entries);
         byte[] copiedHardState = hardState;
         return () -> {
@@ -88,7 +93,7 @@ final class TestNode implements RaftHost, LogStorage {
         };
     }
 
-    byte[] getHardState() {
+    public byte[] getHardState() {
         return hardState;
     }
 

@@ -20,7 +20,7 @@ final class ClassPreloader {
 
     private ClassPreloader() {}
 
-    /** Initializes every class in the package of {@code member}. A failure costs only latency, so it is logged. */
+    /** Initializes every class in the package of {@code member}, and below it. A failure costs only latency, so it is logged. */
     static void loadPackage(Class<?> member) {
         try {
             Path source = Path.of(
@@ -38,12 +38,12 @@ final class ClassPreloader {
     }
 
     private static void loadClasses(Path root, Class<?> member) throws IOException, ClassNotFoundException {
-        String packageName = member.getPackageName();
-        try (Stream<Path> files = Files.list(root.resolve(packageName.replace('.', '/')))) {
+        try (Stream<Path> files =
+                Files.walk(root.resolve(member.getPackageName().replace('.', '/')))) {
             for (Path file : files.toList()) {
-                String fileName = file.getFileName().toString();
-                if (fileName.endsWith(CLASS_SUFFIX)) {
-                    Class.forName(packageName + "." + fileName.replace(CLASS_SUFFIX, ""));
+                String name = root.relativize(file).toString();
+                if (name.endsWith(CLASS_SUFFIX)) {
+                    Class.forName(name.replace(CLASS_SUFFIX, "").replace('/', '.'));
                 }
             }
         }

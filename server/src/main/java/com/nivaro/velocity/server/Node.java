@@ -4,8 +4,8 @@ import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.backup.BackupSettings;
@@ -23,11 +23,11 @@ import com.nivaro.velocity.server.network.Acceptor;
 import com.nivaro.velocity.server.network.ClusterView;
 import com.nivaro.velocity.server.network.MetadataThread;
 import com.nivaro.velocity.server.network.NetworkContext;
-import com.nivaro.velocity.server.network.NodeHello;
-import com.nivaro.velocity.server.network.PeerAddresses;
-import com.nivaro.velocity.server.network.PeerMonitor;
 import com.nivaro.velocity.server.network.ShardRouter;
 import com.nivaro.velocity.server.network.ShardThread;
+import com.nivaro.velocity.server.network.peer.NodeHello;
+import com.nivaro.velocity.server.network.peer.PeerAddresses;
+import com.nivaro.velocity.server.network.peer.PeerMonitor;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.storage.BackgroundScrub;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
@@ -133,7 +133,7 @@ public final class Node implements AutoCloseable {
     private void openResources() throws IOException {
         long startNanos = System.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-        List.of(RaftReplica.class, Shard.class, PartitionState.class, FrameType.class, ShardThread.class)
+        List.of(RaftReplica.class, Shard.class, PartitionState.class, Token.class, ShardThread.class)
                 .forEach(ClassPreloader::loadPackage);
         ThreadPinner pinner = config.pinsThreads() ? new ThreadPinner(config.shardCount()) : null;
         NodeAddress self = config.layout().getNode(config.nodeId());

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server;
 
-import com.nivaro.velocity.engine.RecoveredPartition;
-import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.engine.host.RecoveredPartition;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.NetworkContext;

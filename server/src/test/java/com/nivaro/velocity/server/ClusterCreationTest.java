@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import java.io.IOException;
 import java.net.URI;

@@ -2,8 +2,8 @@ package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
-import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;

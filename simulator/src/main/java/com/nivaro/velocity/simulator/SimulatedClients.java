@@ -2,12 +2,12 @@ package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.simulator.cluster.ClusterObserver;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Scheduler;

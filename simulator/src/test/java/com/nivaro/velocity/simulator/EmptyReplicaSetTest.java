@@ -2,7 +2,7 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.raft.RaftOptions;
+import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;

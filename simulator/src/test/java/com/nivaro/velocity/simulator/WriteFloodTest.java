@@ -2,9 +2,9 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.engine.EngineOptions;
+import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.raft.RaftOptions;
+import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.ClockTolerance;

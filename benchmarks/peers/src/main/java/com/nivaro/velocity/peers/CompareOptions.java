@@ -2,7 +2,7 @@ package com.nivaro.velocity.peers;
 
 import com.nivaro.velocity.testkit.Durations;
 import com.nivaro.velocity.testkit.cluster.Installation;
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;

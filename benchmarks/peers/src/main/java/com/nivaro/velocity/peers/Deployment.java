@@ -1,6 +1,6 @@
 package com.nivaro.velocity.peers;
 
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.workload.Workload;
 
 /** A system that runs in a zone lab. A shutdown hook removes its servers, its lab and its files. */
 interface Deployment {

@@ -2,7 +2,7 @@ package com.nivaro.velocity.peers;
 
 import com.nivaro.velocity.testkit.lab.LabTopology;
 import com.nivaro.velocity.testkit.load.PeerRun;
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 
 /** A peer's servers and one client in each zone, under the workload's authorizations alone. */

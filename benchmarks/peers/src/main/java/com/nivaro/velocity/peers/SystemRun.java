@@ -3,7 +3,7 @@ package com.nivaro.velocity.peers;
 import com.nivaro.velocity.peers.hazelcast.HazelcastPeer;
 import com.nivaro.velocity.peers.kafka.KafkaPeer;
 import com.nivaro.velocity.peers.valkey.ValkeyPeer;
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -5,9 +5,9 @@ import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
 import com.nivaro.velocity.testkit.load.LoadOptions;
-import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.report.LoadReport;
+import com.nivaro.velocity.testkit.workload.Workload;
 
 /** Three Velocity nodes with default settings, under the whole workload. */
 final class VelocityDeployment implements Deployment {

@@ -2,7 +2,7 @@ package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.processor.SchemaChanges;
+import com.nivaro.velocity.processor.change.SchemaChanges;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.SchemaSource;

@@ -2,8 +2,8 @@ package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.cli.common.TextTable;
-import com.nivaro.velocity.processor.SchemaChanges;
-import com.nivaro.velocity.processor.SchemaEffects;
+import com.nivaro.velocity.processor.change.SchemaChanges;
+import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaRisk;

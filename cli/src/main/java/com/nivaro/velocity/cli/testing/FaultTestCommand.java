@@ -9,7 +9,7 @@ import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.faults.FaultKind;
 import com.nivaro.velocity.testkit.faults.FaultReport;
 import com.nivaro.velocity.testkit.faults.FaultSuite;
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;

@@ -2,9 +2,9 @@ package com.nivaro.velocity.cli.testing;
 
 import com.nivaro.velocity.cli.common.ClusterOptions;
 import com.nivaro.velocity.testkit.load.LoadOptions;
-import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.report.LoadReport;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;

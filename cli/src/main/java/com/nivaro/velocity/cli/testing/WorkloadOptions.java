@@ -1,6 +1,6 @@
 package com.nivaro.velocity.cli.testing;
 
-import com.nivaro.velocity.testkit.load.Workload;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
+import com.nivaro.velocity.processor.compiler.SchemaCompiler;
 import java.util.List;
 import java.util.stream.Stream;
 

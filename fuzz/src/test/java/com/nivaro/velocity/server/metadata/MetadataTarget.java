@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.raft.log.LogPoint;
 import java.util.List;
 
 /** Decodes a snapshot, or else a sequence of node reports and commands, which it evaluates and schedules. */

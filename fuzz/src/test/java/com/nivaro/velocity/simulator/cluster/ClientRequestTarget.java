@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.Responses;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Responses;
 import java.util.Arrays;
 import java.util.List;
 

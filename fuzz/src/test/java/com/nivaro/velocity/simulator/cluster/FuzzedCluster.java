@@ -2,11 +2,11 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.raft.log.LogEntry;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;

@@ -3,8 +3,8 @@ package com.nivaro.velocity.storage.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.time.Instant;
 import java.util.List;
 import java.util.UUID;

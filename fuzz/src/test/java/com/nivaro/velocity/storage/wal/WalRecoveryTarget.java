@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
-import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;

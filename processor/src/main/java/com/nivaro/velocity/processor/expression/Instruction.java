@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.expression;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.processor.expression;
 
-import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 
 /** The values that one evaluation reads. */
 public interface MemberValues {

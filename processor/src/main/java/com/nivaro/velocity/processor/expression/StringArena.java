@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.expression;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.Arrays;
 
 /**

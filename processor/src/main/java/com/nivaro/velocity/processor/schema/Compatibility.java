@@ -1,5 +1,8 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.compiler.DecisionParser;
+import com.nivaro.velocity.processor.compiler.FieldParser;
+import com.nivaro.velocity.processor.compiler.YamlValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -11,11 +14,11 @@ import org.jspecify.annotations.Nullable;
  * The rules under which a version of a schema follows another. Stored events, logged commands and requests in flight
  * must keep their meaning, so an id is never reused and whatever was valid stays valid.
  */
-final class Compatibility {
+public final class Compatibility {
     private Compatibility() {}
 
     /** Returns {@code members} in the order of their ids: those of {@code previousNames}, which must remain, then new ones. */
-    static List<YamlValue> sortById(
+    public static List<YamlValue> sortById(
             YamlValue parent, String noun, List<YamlValue> members, List<String> previousNames) {
         List<String> names = members.stream().map(YamlValue::name).toList();
         for (String name : previousNames) {
@@ -30,7 +33,7 @@ final class Compatibility {
     }
 
     /** Parses parameters or state fields. {@code previous} is null if {@code parent} is new. */
-    static List<FieldDefinition> parseFields(
+    public static List<FieldDefinition> parseFields(
             YamlValue parent, String section, boolean mutable, @Nullable List<FieldDefinition> previous) {
         List<FieldDefinition> fields = new ArrayList<>();
         String noun = mutable ? "state field" : "parameter";
@@ -41,14 +44,14 @@ final class Compatibility {
         return List.copyOf(fields);
     }
 
-    static List<String> listNames(@Nullable List<FieldDefinition> fields) {
+    public static List<String> listNames(@Nullable List<FieldDefinition> fields) {
         return fields == null
                 ? List.of()
                 : fields.stream().map(FieldDefinition::name).toList();
     }
 
     /** Like {@link #requireCompatibleField}. Aggregates have counted the default of an event's field, so it is fixed. */
-    static void requireCompatibleEventField(
+    public static void requireCompatibleEventField(
             YamlValue declaration, FieldDefinition field, @Nullable List<FieldDefinition> previous) {
         requireCompatibleField(declaration, field, previous);
         if (previous != null && field.id() < previous.size() && !field.hasSameDefault(previous.get(field.id()))) {
@@ -56,7 +59,7 @@ final class Compatibility {
         }
     }
 
-    static void requireCompatibleRetention(YamlValue stream, long retentionMillis, StreamDefinition previous) {
+    public static void requireCompatibleRetention(YamlValue stream, long retentionMillis, StreamDefinition previous) {
         YamlValue reference = Objects.requireNonNullElse(stream.findMember("retention"), stream);
         boolean hasRetention = retentionMillis != StreamDefinition.NO_RETENTION;
         if (hasRetention && !previous.hasRetention()) {
@@ -71,7 +74,7 @@ final class Compatibility {
     }
 
     /** Gives {@code keys} the ids of {@code previous}. A key that is gone keeps its id and has no aggregates. */
-    static List<KeyDefinition> mergeKeys(YamlValue stream, List<KeyDefinition> keys, StreamDefinition previous) {
+    public static List<KeyDefinition> mergeKeys(YamlValue stream, List<KeyDefinition> keys, StreamDefinition previous) {
         if (!keys.getFirst().name().equals(previous.getPrimaryKey().name())) {
             throw stream.getMember("primary_key")
                     .createError("cannot change from %s: it identifies and partitions the stored events"
@@ -107,7 +110,7 @@ final class Compatibility {
     }
 
     /** Parses the decisions in the order of their ids. One that is gone keeps its id, so that its outcomes replay. */
-    static List<DecisionDefinition> parseDecisions(
+    public static List<DecisionDefinition> parseDecisions(
             YamlValue stream, DecisionParser parser, List<DecisionDefinition> previous) {
         List<String> names = previous.stream().map(DecisionDefinition::name).toList();
         List<DecisionDefinition> merged = new ArrayList<>();

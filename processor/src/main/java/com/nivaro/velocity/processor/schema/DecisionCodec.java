@@ -1,11 +1,12 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.compiler.Members;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.ValueType;
 import com.nivaro.velocity.processor.schema.DecisionDefinition.Requirement;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

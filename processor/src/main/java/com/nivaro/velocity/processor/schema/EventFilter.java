@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param isLegacy whether release 0.1.0 stored the filter, which then keeps selecting the events that it selected there
  */
 public record EventFilter(String source, Expression condition, boolean readsMutableField, boolean isLegacy) {
-    static EventFilter create(String source, Expression condition, List<FieldDefinition> fields, boolean isLegacy) {
+    public static EventFilter create(
+            String source, Expression condition, List<FieldDefinition> fields, boolean isLegacy) {
         boolean readsMutableField = condition.listMembers(Member.Variable.EVENT).stream()
                 .anyMatch(member -> member.id() >= 0 && fields.get(member.id()).mutable());
         return new EventFilter(source, condition, readsMutableField, isLegacy);

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -23,7 +23,7 @@ public record KeyDefinition(
         List<AggregateDefinition> aggregates,
         List<String> aggregateNames,
         boolean limitsValues) {
-    KeyDefinition(
+    public KeyDefinition(
             int streamId, int index, String name, List<FieldDefinition> fields, List<AggregateDefinition> aggregates) {
         this(
                 streamId,

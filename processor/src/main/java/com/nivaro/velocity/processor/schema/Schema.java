@@ -1,9 +1,10 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.processor.compiler.SchemaCompiler;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

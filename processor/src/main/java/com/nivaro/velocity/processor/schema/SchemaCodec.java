@@ -1,14 +1,15 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.compiler.Members;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.ValueType;
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.TimeZoneRules;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.HashAlgorithm;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 

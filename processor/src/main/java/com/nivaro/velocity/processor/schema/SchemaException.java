@@ -6,7 +6,7 @@ public final class SchemaException extends IllegalArgumentException {
 
     private final int line;
 
-    SchemaException(String sourceName, int line, String cause) {
+    public SchemaException(String sourceName, int line, String cause) {
         super("%s:%d: %s".formatted(sourceName, line, cause));
         this.line = line;
     }

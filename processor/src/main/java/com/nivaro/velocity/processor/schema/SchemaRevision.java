@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.UnaryOperator;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.schema;
 
-import com.nivaro.velocity.protocol.HashAlgorithm;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import java.util.List;
 
 /**

@@ -1,10 +1,12 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
-import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
-import com.nivaro.velocity.protocol.Hashes;
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.processor.window.tree.SortedEntries;
+import com.nivaro.velocity.processor.window.tree.Words;
+import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import java.security.MessageDigest;
 
 /**

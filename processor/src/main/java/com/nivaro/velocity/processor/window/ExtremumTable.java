@@ -1,7 +1,9 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
-import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
+
+import com.nivaro.velocity.processor.window.tree.SortedEntries;
 
 /**
  * The minimum or maximum. An entry is (bucket start, value), and is kept only while it is more extreme than every later

@@ -1,12 +1,15 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
-import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import com.nivaro.velocity.processor.window.tree.SortedEntries;
+import com.nivaro.velocity.processor.window.tree.Words;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 
 /**
  * The value of the first or last event by time; among equal times, of the one that was added first or last. {@code

@@ -2,10 +2,14 @@ package com.nivaro.velocity.processor.window;
 
 import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
-import static com.nivaro.velocity.processor.window.SlabAllocator.getAddress;
-import static com.nivaro.velocity.processor.window.Words.readWord;
+import static com.nivaro.velocity.processor.window.tree.SlabAllocator.getAddress;
+import static com.nivaro.velocity.processor.window.tree.Words.readWord;
 
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.processor.window.tree.BlockCache;
+import com.nivaro.velocity.processor.window.tree.EntrySequence;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
+import com.nivaro.velocity.processor.window.tree.Words;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 
 /**
  * The layout of a hash table slot.

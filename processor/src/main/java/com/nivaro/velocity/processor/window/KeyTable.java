@@ -4,10 +4,14 @@ import static com.nivaro.velocity.processor.window.KeySlot.getHash;
 import static com.nivaro.velocity.processor.window.KeySlot.getTag;
 import static com.nivaro.velocity.processor.window.SegmentDirectory.getPosition;
 
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.processor.window.tree.BlockCache;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
+import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import com.nivaro.velocity.processor.window.tree.SlotContents;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 
 /**
- * Maps keys to {@link EntrySequence} addresses by extendible hashing, so that growing or shrinking rehashes at most two
+ * Maps keys to {@code EntrySequence} addresses by extendible hashing, so that growing or shrinking rehashes at most two
  * segments of 64 KiB. A hash's position selects the segment, and its mixed bits start linear probing within it. An
  * address is valid until the next insertion or sweep.
  */

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.window;
 
 import com.nivaro.velocity.processor.memory.RawMemory;
+import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import java.util.Arrays;
 
 /**

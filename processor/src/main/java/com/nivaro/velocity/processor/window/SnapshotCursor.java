@@ -1,10 +1,10 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
-import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
 
 /**

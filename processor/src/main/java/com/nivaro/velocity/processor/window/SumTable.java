@@ -1,7 +1,10 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
-import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
+
+import com.nivaro.velocity.processor.window.tree.Int128;
+import com.nivaro.velocity.processor.window.tree.SortedEntries;
 
 /** Counts or sums per bucket. An entry is (bucket start, count) or (bucket start, low, high). */
 public final class SumTable extends AggregateTable {

@@ -1,7 +1,8 @@
 package com.nivaro.velocity.processor.window;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.processor.window.tree.Descriptor;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -2,6 +2,9 @@ package com.nivaro.velocity.processor.window;
 
 import static com.nivaro.velocity.processor.window.SegmentDirectory.POSITION_COUNT;
 
+import com.nivaro.velocity.processor.window.tree.BlockCache;
+import com.nivaro.velocity.processor.window.tree.SlotContents;
+
 /** Frees the expired keys of a {@link KeyTable} in bounded slices, paced by log time. */
 final class TableSweeper {
     /** A key is freed at most this fraction of a window after its last event expires. */

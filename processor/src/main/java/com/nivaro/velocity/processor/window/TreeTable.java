@@ -2,9 +2,16 @@ package com.nivaro.velocity.processor.window;
 
 import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
-import static com.nivaro.velocity.processor.window.SortedEntries.NONE;
-import static com.nivaro.velocity.processor.window.SortedEntries.getWord;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
+import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
+import com.nivaro.velocity.processor.window.tree.BlockCache;
+import com.nivaro.velocity.processor.window.tree.Descriptor;
+import com.nivaro.velocity.processor.window.tree.EntrySequence;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
+import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import com.nivaro.velocity.processor.window.tree.SlotContents;
+import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import java.util.function.LongConsumer;
 
 /**

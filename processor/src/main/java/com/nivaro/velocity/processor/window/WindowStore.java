@@ -2,6 +2,9 @@ package com.nivaro.velocity.processor.window;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
+import com.nivaro.velocity.processor.window.tree.Descriptor;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
+import com.nivaro.velocity.processor.window.tree.WindowSpec;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;

@@ -1,5 +1,12 @@
 package com.nivaro.velocity.processor.window;
 
+import com.nivaro.velocity.processor.window.tree.BlockCache;
+import com.nivaro.velocity.processor.window.tree.Descriptor;
+import com.nivaro.velocity.processor.window.tree.EntryCodec;
+import com.nivaro.velocity.processor.window.tree.EntrySequence;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
+import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import com.nivaro.velocity.processor.window.tree.WindowSpec;
 import java.util.BitSet;
 
 /** The state of all keys for one window length. */

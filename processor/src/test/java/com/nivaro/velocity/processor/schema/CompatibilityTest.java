@@ -3,7 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.processor.SchemaChanges;
+import com.nivaro.velocity.processor.change.SchemaChanges;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;

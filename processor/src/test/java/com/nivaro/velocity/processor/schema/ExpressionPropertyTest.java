@@ -2,11 +2,14 @@ package com.nivaro.velocity.processor.schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.compiler.ExpressionCompiler;
+import com.nivaro.velocity.processor.compiler.Members;
+import com.nivaro.velocity.processor.compiler.YamlValue;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.ValueType;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import dev.cel.bundle.CelFactory;
 import dev.cel.runtime.CelEvaluationException;
 import dev.cel.runtime.CelRuntime;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.compiler.SchemaCompiler;
 import com.nivaro.velocity.processor.expression.Expression;
 import java.util.List;
 import org.junit.jupiter.api.Test;

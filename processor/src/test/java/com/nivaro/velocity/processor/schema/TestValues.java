@@ -1,14 +1,17 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.compiler.ExpressionCompiler;
+import com.nivaro.velocity.processor.compiler.SchemaDocument;
+import com.nivaro.velocity.processor.compiler.YamlValue;
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.Member.Variable;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.expression.ValueType;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

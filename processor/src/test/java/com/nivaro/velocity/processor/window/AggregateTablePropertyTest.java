@@ -2,10 +2,10 @@ package com.nivaro.velocity.processor.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.AggregateValues;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;

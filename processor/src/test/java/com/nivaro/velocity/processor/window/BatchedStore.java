@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.window;
 
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.processor.window.tree.WindowSpec;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;

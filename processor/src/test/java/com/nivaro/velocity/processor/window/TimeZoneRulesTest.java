@@ -2,8 +2,8 @@ package com.nivaro.velocity.processor.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.ZoneId;

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.window;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.processor.window.tree.WindowSpec;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;

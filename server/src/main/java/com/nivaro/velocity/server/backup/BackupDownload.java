@@ -1,15 +1,15 @@
 package com.nivaro.velocity.server.backup;
 
 import com.nivaro.velocity.client.NettyTransport;
-import com.nivaro.velocity.protocol.BackupTicket;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.Hello;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.network.ChannelStreams;
-import com.nivaro.velocity.server.network.NodeHello;
-import com.nivaro.velocity.server.network.NodeSocket;
+import com.nivaro.velocity.server.network.peer.NodeHello;
+import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.file.DamagedStoreException;

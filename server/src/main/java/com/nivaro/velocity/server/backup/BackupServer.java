@@ -1,11 +1,11 @@
 package com.nivaro.velocity.server.backup;
 
-import com.nivaro.velocity.engine.BackupStorage;
-import com.nivaro.velocity.protocol.BackupTicket;
-import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.engine.host.BackupStorage;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.backup.BackupSnapshot;

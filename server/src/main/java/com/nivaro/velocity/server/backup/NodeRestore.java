@@ -1,14 +1,14 @@
 package com.nivaro.velocity.server.backup;
 
-import com.nivaro.velocity.engine.RestoredCheckpoint;
-import com.nivaro.velocity.processor.BackupEntries;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.apply.BackupEntries;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.raft.FoundingReplicas;
-import com.nivaro.velocity.raft.LogPoint;
 import com.nivaro.velocity.raft.RestoredReplicas;
+import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.config;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.Hashes;
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;

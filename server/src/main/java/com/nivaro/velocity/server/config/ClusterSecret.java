@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.config;
 
 import com.nivaro.velocity.client.Credential;
-import com.nivaro.velocity.protocol.HashAlgorithm;
-import com.nivaro.velocity.protocol.HashKey;
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
+import com.nivaro.velocity.protocol.hashing.HashKey;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import javax.crypto.Mac;

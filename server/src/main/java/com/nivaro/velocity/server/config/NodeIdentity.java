@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.config;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.Hashes;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.Hashes;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

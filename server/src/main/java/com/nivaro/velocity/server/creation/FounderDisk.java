@@ -3,7 +3,7 @@ package com.nivaro.velocity.server.creation;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.raft.FoundingReplicas;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;

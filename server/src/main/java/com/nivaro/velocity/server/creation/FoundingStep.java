@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.creation;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 
 /**
  * A request of {@link ClusterCreation}, which follows the {@code FOUNDING} HELLO. An empty node answers with its

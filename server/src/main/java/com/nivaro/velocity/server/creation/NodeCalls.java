@@ -1,16 +1,16 @@
 package com.nivaro.velocity.server.creation;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.Hello;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.server.network.NodeHello;
-import com.nivaro.velocity.server.network.NodeSocket;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.server.network.peer.NodeHello;
+import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.server.tls.NodeTls;
 import java.io.IOException;
 import java.net.InetSocketAddress;

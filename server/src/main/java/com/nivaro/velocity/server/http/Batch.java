@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

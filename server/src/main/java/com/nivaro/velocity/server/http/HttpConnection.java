@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.client.TlsHandlers;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

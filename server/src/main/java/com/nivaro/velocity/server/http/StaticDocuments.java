@@ -2,7 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.nivaro.velocity.protocol.Hashes;
+import com.nivaro.velocity.protocol.codec.Hashes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

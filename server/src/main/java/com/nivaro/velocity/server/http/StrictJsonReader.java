@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.input.StrictText;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

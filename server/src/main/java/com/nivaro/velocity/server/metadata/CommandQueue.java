@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.ReplicaReport;
-import com.nivaro.velocity.raft.LogStorage;
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.util.List;
 
 /** The links and files of a {@link MetadataService}. No method blocks, and callbacks run later on the same thread. */

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.function.Consumer;
 
 /** Frames the messages between the metadata services of two nodes: a type code and a body. */

@@ -1,13 +1,13 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.raft.LogPoint;
-import com.nivaro.velocity.raft.Membership;
-import com.nivaro.velocity.raft.RaftHost;
-import com.nivaro.velocity.raft.RaftOptions;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.raft.context.RaftHost;
+import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.quorum.Membership;
 import com.nivaro.velocity.server.metadata.MetadataMessenger.MessageType;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;

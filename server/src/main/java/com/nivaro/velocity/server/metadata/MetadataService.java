@@ -2,16 +2,16 @@ package com.nivaro.velocity.server.metadata;
 
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.protocol.ReplicaReport;
-import com.nivaro.velocity.raft.LogPoint;
-import com.nivaro.velocity.raft.Membership;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.quorum.Membership;
 import com.nivaro.velocity.server.metadata.MetadataMessenger.MessageType;
 import java.util.ArrayList;
 import java.util.List;

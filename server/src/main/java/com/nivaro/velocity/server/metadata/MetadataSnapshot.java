@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.raft.log.LogPoint;
 
 /**
  * A node's copy of the state, which is also the checkpoint of its replica of the metadata group.

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.List;
 
 /** What every node sends to the replicas of the metadata group, several times per second. */

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

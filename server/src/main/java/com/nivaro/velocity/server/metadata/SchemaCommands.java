@@ -1,15 +1,15 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.processor.SchemaEffects;
+import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -1,13 +1,13 @@
 package com.nivaro.velocity.server.metrics;
 
 import com.nivaro.velocity.client.SchemaProblems;
-import com.nivaro.velocity.engine.Operation;
 import com.nivaro.velocity.engine.ShardGauges;
+import com.nivaro.velocity.engine.host.Operation;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.Hello;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeResources;
 import com.nivaro.velocity.server.network.ShardThread;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.metrics;
 
-import com.nivaro.velocity.engine.Operation;
-import com.nivaro.velocity.engine.ShardObserver;
+import com.nivaro.velocity.engine.host.Operation;
+import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.protocol.ErrorCode;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.List;

@@ -1,15 +1,16 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.client.NettyTransport;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameBuffer;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.Hello;
-import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameBuffer;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.tls.NodeTls;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -110,7 +111,7 @@ public final class Acceptor implements AutoCloseable {
         }
 
         @Override
-        void receiveFrame(ByteReader frame) {
+        public void receiveFrame(ByteReader frame) {
             stopReceiving();
             if (FrameType.read(frame) != FrameType.HELLO) {
                 throw new MalformedDataException("the first frame must be HELLO");
@@ -128,7 +129,7 @@ public final class Acceptor implements AutoCloseable {
         }
 
         @Override
-        void onMalformedInput(MalformedDataException exception) {
+        public void onMalformedInput(MalformedDataException exception) {
             refuseConnection(
                     ErrorCode.INVALID_INPUT,
                     frames.startsWithTlsHandshake()
@@ -137,7 +138,7 @@ public final class Acceptor implements AutoCloseable {
         }
 
         @Override
-        void onTlsFailure(String description) {
+        public void onTlsFailure(String description) {
             context.security().recordRefusedConnection(channel.remoteAddress(), description);
             logRefusal(description);
         }

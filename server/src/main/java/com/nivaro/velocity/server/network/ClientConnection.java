@@ -1,12 +1,12 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.engine.ClientSession;
 import com.nivaro.velocity.engine.Shard;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.FrameBuffer;
+import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.protocol.Limits;
-import com.nivaro.velocity.protocol.UnroutedRequest;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameBuffer;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
 import io.netty.channel.Channel;
@@ -83,7 +83,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     }
 
     @Override
-    void receiveFrame(ByteReader frame) {
+    public void receiveFrame(ByteReader frame) {
         if (!authorizer.authorizeRequest(frame, responseBufferSupplier)) {
             return;
         }

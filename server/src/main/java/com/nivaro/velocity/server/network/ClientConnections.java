@@ -2,13 +2,13 @@ package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.FrameBuffer;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.protocol.StreamHashing;
-import com.nivaro.velocity.protocol.Welcome;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameBuffer;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Welcome;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.config.NodeConfig;
 import java.util.List;
 import java.util.Map;

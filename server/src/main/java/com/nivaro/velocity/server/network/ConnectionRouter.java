@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.Hello;
 
 /** Decides what becomes of a connection to the binary port. Called on the acceptor's thread. */
 public interface ConnectionRouter {

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.client.TlsHandlers;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.FrameBuffer;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -15,15 +15,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Receives the frames of one connection. Invalid input closes the connection; a defect stops the node. */
-abstract class FrameHandler extends ChannelInboundHandlerAdapter {
+public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FrameHandler.class);
 
-    final Channel channel;
+    public final Channel channel;
     final FrameBuffer frames;
     private final int maxFrameBytes;
     private boolean receiving = true;
 
-    FrameHandler(Channel channel, FrameBuffer frames, int maxFrameBytes) {
+    public FrameHandler(Channel channel, FrameBuffer frames, int maxFrameBytes) {
         this.channel = channel;
         this.frames = frames;
         this.maxFrameBytes = maxFrameBytes;
@@ -43,15 +43,15 @@ abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         });
     }
 
-    abstract void receiveFrame(ByteReader frame);
+    public abstract void receiveFrame(ByteReader frame);
 
-    void onMalformedInput(MalformedDataException exception) {
+    public void onMalformedInput(MalformedDataException exception) {
         LOGGER.warn("closing the connection with {}: {}", channel.remoteAddress(), exception.getMessage());
         channel.close();
     }
 
     /** Called before the connection is closed because of a certificate or an invalid TLS record. */
-    void onTlsFailure(String description) {}
+    public void onTlsFailure(String description) {}
 
     /** Leaves further frames in {@link #frames}. */
     final void stopReceiving() {

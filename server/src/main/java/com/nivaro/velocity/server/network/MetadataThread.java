@@ -4,19 +4,21 @@ import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
 import com.nivaro.velocity.client.PacedEventLoop;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.FrameBuffer;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameBuffer;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.RaftReplica;
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.server.metadata.MetadataHost;
 import com.nivaro.velocity.server.metadata.MetadataService;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.metadata.SchemaCommands;
+import com.nivaro.velocity.server.network.peer.NodeHello;
+import com.nivaro.velocity.server.network.peer.PeerLinks;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
@@ -232,7 +234,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
             Sockets.sendBuffer(channel, NodeHello.createAcceptance());
             return new FrameHandler(channel, frames, MAX_FRAME_BYTES) {
                 @Override
-                void receiveFrame(ByteReader frame) {
+                public void receiveFrame(ByteReader frame) {
                     getService().receiveFrame(nodeId, frame, System.nanoTime());
                 }
             };

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -10,7 +10,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Carries frames from any shard of a node to one of them. Like a peer link, it drops frames when it is full. */
-final class ShardMailbox {
+public final class ShardMailbox {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardMailbox.class);
     private static final long MAX_QUEUED_BYTES = 64 << 20;
 
@@ -19,13 +19,13 @@ final class ShardMailbox {
     private final AtomicLong queuedBytes = new AtomicLong();
     private final ByteReader frame = new ByteReader();
 
-    ShardMailbox(Executor receiverExecutor, Consumer<ByteReader> receiver) {
+    public ShardMailbox(Executor receiverExecutor, Consumer<ByteReader> receiver) {
         this.receiverExecutor = receiverExecutor;
         this.receiver = receiver;
     }
 
     /** Sends the frames in {@code buffer}, and clears it. Thread-safe. */
-    void sendFrames(ByteWriter buffer) {
+    public void sendFrames(ByteWriter buffer) {
         if (queuedBytes.get() < MAX_QUEUED_BYTES) {
             byte[] frames = buffer.toByteArray();
             queuedBytes.addAndGet(frames.length);

@@ -1,7 +1,8 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.Hello;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.server.network.peer.PeerMonitor;
 import com.nivaro.velocity.server.security.Caller;
 import java.util.List;
 import java.util.function.Consumer;

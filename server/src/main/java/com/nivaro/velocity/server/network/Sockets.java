@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;
@@ -8,16 +8,16 @@ import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.epoll.EpollSocketChannel;
 
 /** Channel operations that all connections share. */
-final class Sockets {
+public final class Sockets {
     /** Unlike the adaptive allocator, this one keeps its chunks, so the data path does not map or free memory. */
-    static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
+    public static final ByteBufAllocator ALLOCATOR = PooledByteBufAllocator.DEFAULT;
 
     private static final int TIMEOUT_ROUND_TRIPS = 4;
 
     private Sockets() {}
 
     /** Closes {@code channel} once sent data is unacknowledged for that long plus four round trips. NIO has no such option. */
-    static void setAcknowledgementTimeout(Channel channel, int minTimeoutMillis) {
+    public static void setAcknowledgementTimeout(Channel channel, int minTimeoutMillis) {
         if (channel instanceof EpollSocketChannel socket) {
             // The duration of the connect call is no substitute: it includes the SYNs that a cut link lost.
             int timeoutMillis = minTimeoutMillis
@@ -27,7 +27,7 @@ final class Sockets {
     }
 
     /** Sends the content of {@code buffer} with one system call, and clears it. */
-    static void sendBuffer(Channel channel, ByteWriter buffer) {
+    public static void sendBuffer(Channel channel, ByteWriter buffer) {
         int size = buffer.getSize();
         channel.writeAndFlush(
                 ALLOCATOR.directBuffer(size).writeBytes(buffer.getArray(), 0, size), channel.voidPromise());

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.security;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.FrameType;
 import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.FrameType;
 
 /** Declares what each frame type requires, and where its body names the stream. */
 public final class FrameAccess {

@@ -1,14 +1,14 @@
 package com.nivaro.velocity.server.security;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.protocol.FrameType;
-import com.nivaro.velocity.protocol.MalformedDataException;
 import com.nivaro.velocity.protocol.MetadataCommand;
-import com.nivaro.velocity.protocol.Responses;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Responses;
 import java.util.List;
 import java.util.function.Supplier;
 

@@ -1,13 +1,13 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.Hello;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.network.ChannelStreams;
 import com.nivaro.velocity.server.network.NetworkContext;
-import com.nivaro.velocity.server.network.NodeHello;
-import com.nivaro.velocity.server.network.NodeSocket;
-import com.nivaro.velocity.server.network.PeerWatchdog;
+import com.nivaro.velocity.server.network.peer.NodeHello;
+import com.nivaro.velocity.server.network.peer.NodeSocket;
+import com.nivaro.velocity.server.network.peer.PeerWatchdog;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.config.ChecksummedFile;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;

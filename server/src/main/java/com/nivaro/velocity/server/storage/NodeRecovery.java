@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.server.config.NodeConfig;

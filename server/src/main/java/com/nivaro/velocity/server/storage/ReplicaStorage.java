@@ -1,13 +1,13 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.engine.BackupStorage;
-import com.nivaro.velocity.engine.PartitionStorage;
-import com.nivaro.velocity.engine.RestoredCheckpoint;
-import com.nivaro.velocity.processor.CheckpointCut;
-import com.nivaro.velocity.processor.RecordExpiry;
-import com.nivaro.velocity.processor.RecordScan;
-import com.nivaro.velocity.raft.LogPoint;
-import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.engine.host.BackupStorage;
+import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.storage.file.DiskFullException;
 import java.io.IOException;

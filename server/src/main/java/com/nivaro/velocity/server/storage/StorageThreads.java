@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.engine.EngineOptions;
+import com.nivaro.velocity.engine.host.EngineOptions;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.storage;
 
-import com.nivaro.velocity.engine.RestoredCheckpoint;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
 import com.nivaro.velocity.storage.wal.CheckpointPosition;

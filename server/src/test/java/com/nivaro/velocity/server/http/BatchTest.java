@@ -2,9 +2,9 @@ package com.nivaro.velocity.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;

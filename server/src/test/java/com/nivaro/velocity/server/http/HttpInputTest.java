@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.InProcessCluster;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -3,13 +3,13 @@ package com.nivaro.velocity.server.metadata;
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.raft.log.LogPoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

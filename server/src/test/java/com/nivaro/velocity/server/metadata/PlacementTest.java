@@ -9,7 +9,7 @@ import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PlannedMove;
-import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;

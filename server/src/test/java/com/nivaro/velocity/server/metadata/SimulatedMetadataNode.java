@@ -1,13 +1,13 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.FoundingReplicas;
-import com.nivaro.velocity.raft.LogEntry;
-import com.nivaro.velocity.raft.LogStorage;
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

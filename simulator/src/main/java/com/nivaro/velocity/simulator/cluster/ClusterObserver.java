@@ -1,8 +1,8 @@
 package com.nivaro.velocity.simulator.cluster;
 
-import com.nivaro.velocity.protocol.ByteReader;
 import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.raft.log.LogEntry;
 
 /** What the cluster reveals to clients and checkers, each at the instant that it happens. */
 public interface ClusterObserver {

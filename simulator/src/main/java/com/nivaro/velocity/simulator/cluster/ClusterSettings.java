@@ -2,8 +2,8 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
-import com.nivaro.velocity.engine.EngineOptions;
-import com.nivaro.velocity.raft.RaftOptions;
+import com.nivaro.velocity.engine.host.EngineOptions;
+import com.nivaro.velocity.raft.context.RaftOptions;
 import java.util.SplittableRandom;
 
 /**

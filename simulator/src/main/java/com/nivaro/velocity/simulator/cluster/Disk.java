@@ -5,7 +5,7 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.FoundingReplicas;
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;

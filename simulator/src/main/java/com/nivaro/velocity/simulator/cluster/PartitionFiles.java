@@ -1,7 +1,7 @@
 package com.nivaro.velocity.simulator.cluster;
 
-import com.nivaro.velocity.raft.LogEntry;
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
-import com.nivaro.velocity.protocol.ReplicaReport;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

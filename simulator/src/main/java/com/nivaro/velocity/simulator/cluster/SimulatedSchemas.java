@@ -1,8 +1,8 @@
 package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.protocol.ReplicaReport;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
 

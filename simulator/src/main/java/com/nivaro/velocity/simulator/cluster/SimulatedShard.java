@@ -1,13 +1,13 @@
 package com.nivaro.velocity.simulator.cluster;
 
-import com.nivaro.velocity.engine.ClientSession;
 import com.nivaro.velocity.engine.Shard;
-import com.nivaro.velocity.engine.ShardConfig;
-import com.nivaro.velocity.engine.ShardHost;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.engine.host.ClientSession;
+import com.nivaro.velocity.engine.host.ShardConfig;
+import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;

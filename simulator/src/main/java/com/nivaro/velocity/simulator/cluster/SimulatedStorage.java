@@ -2,14 +2,14 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
-import com.nivaro.velocity.engine.PartitionStorage;
-import com.nivaro.velocity.engine.RecoveredPartition;
-import com.nivaro.velocity.engine.RestoredCheckpoint;
-import com.nivaro.velocity.processor.CheckpointCut;
-import com.nivaro.velocity.processor.RecordScan;
-import com.nivaro.velocity.raft.LogEntry;
-import com.nivaro.velocity.raft.LogPoint;
-import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.engine.host.RecoveredPartition;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogStorage;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,11 +1,11 @@
 package com.nivaro.velocity.simulator.cluster;
 
-import com.nivaro.velocity.engine.RestoredCheckpoint;
-import com.nivaro.velocity.processor.CheckpointCut;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.processor.RecordScan;
+import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.raft.log.LogPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

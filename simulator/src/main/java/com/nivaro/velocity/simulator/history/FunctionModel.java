@@ -4,7 +4,7 @@ import static com.nivaro.velocity.simulator.cluster.SimulatedCluster.DISTINCT_CA
 import static com.nivaro.velocity.simulator.cluster.SimulatedCluster.RESOLUTION_MILLIS;
 import static com.nivaro.velocity.simulator.cluster.SimulatedCluster.SHORT_WINDOW_MILLIS;
 
-import com.nivaro.velocity.protocol.AggregateValues.LowerBound;
+import com.nivaro.velocity.protocol.frame.AggregateValues.LowerBound;
 import com.nivaro.velocity.simulator.history.Model.Charge;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -2,7 +2,7 @@ package com.nivaro.velocity.simulator.history;
 
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.Position;
-import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Refund;
 import com.nivaro.velocity.simulator.history.Response.Appended;

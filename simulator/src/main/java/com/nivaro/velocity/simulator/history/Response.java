@@ -1,8 +1,8 @@
 package com.nivaro.velocity.simulator.history;
 
-import com.nivaro.velocity.protocol.AggregateValues;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.storage.backup;
 
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.TransferFile;
 import com.nivaro.velocity.storage.checkpoint.TransferStream;

@@ -31,7 +31,7 @@ public final class CheckpointStorage implements AutoCloseable {
     private final RocksResources rocksResources;
     private final Pacer writePacer;
     private final Pacer transferPacer;
-    private final Trash trash;
+    private final DeferredFileDeleter trash;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
     private long sampledCheckpointBytes;
     private double checkpointBytesPerSecond;
@@ -44,7 +44,7 @@ public final class CheckpointStorage implements AutoCloseable {
         rocksResources = new RocksResources(options, DirectFiles.supportsDirectIo(this.directory));
         writePacer = new Pacer(options.writeBytesPerSecond());
         transferPacer = new Pacer(options.transferBytesPerSecond());
-        trash = new Trash(this.directory.resolve("trash"), new Pacer(options.writeBytesPerSecond()));
+        trash = new DeferredFileDeleter(this.directory.resolve("trash"), new Pacer(options.writeBytesPerSecond()));
     }
 
     /**

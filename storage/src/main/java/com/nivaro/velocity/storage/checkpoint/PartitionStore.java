@@ -1,10 +1,10 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.CheckpointCut;
-import com.nivaro.velocity.processor.RecordExpiry;
-import com.nivaro.velocity.processor.RecordScan;
-import com.nivaro.velocity.protocol.MalformedDataException;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.DiskFullException;
@@ -40,7 +40,7 @@ public final class PartitionStore implements AutoCloseable {
     private final Options rocksOptions;
     private final Pacer writePacer;
     private final Pacer transferPacer;
-    private final Trash trash;
+    private final DeferredFileDeleter trash;
     private final boolean wasDamaged;
     private final CheckpointSender sender;
     private final CheckpointReceiver receiver;
@@ -72,7 +72,7 @@ public final class PartitionStore implements AutoCloseable {
             Options rocksOptions,
             Pacer writePacer,
             Pacer transferPacer,
-            Trash trash,
+            DeferredFileDeleter trash,
             boolean wasDamaged)
             throws IOException {
         this.paths = paths;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.RecordExpiry;
-import com.nivaro.velocity.processor.RecordScan;
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.RecordExpiry;
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.CheckpointCut;
 import com.nivaro.velocity.processor.record.RecordCursor;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -26,11 +26,11 @@ import org.rocksdb.Options;
 final class StoreDirectory implements AutoCloseable {
     private final Path path;
     private final Pacer pacer;
-    private final Trash trash;
+    private final DeferredFileDeleter trash;
     private final RecordDatabase database;
     private final KeyFilter keyFilter;
 
-    private StoreDirectory(Path path, Pacer pacer, Trash trash, RecordDatabase database) {
+    private StoreDirectory(Path path, Pacer pacer, DeferredFileDeleter trash, RecordDatabase database) {
         this.path = path;
         this.pacer = pacer;
         this.trash = trash;
@@ -39,8 +39,8 @@ final class StoreDirectory implements AutoCloseable {
     }
 
     /** Verifies everything but RocksDB's data blocks, and completes an interrupted checkpoint. */
-    static StoreDirectory openDirectory(Path path, Manifest manifest, Options options, Pacer pacer, Trash trash)
-            throws IOException {
+    static StoreDirectory openDirectory(
+            Path path, Manifest manifest, Options options, Pacer pacer, DeferredFileDeleter trash) throws IOException {
         if (manifest.checkpoint() == null) {
             Files.createDirectories(path);
             Directories.syncPath(path.resolveSibling("."));

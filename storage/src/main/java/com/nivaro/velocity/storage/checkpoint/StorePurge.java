@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;

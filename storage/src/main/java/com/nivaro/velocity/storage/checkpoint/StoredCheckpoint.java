@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.raft.log.LogPoint;
 
 /** The log position of a checkpoint and the metadata of its cut. */
 public record StoredCheckpoint(LogPoint point, byte[] metadata) {}

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.nivaro.velocity.protocol.ByteReader;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.protocol.MalformedDataException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.DirectInputStream;
 import com.nivaro.velocity.storage.file.DirectOutputStream;
 import com.nivaro.velocity.storage.file.Pacer;

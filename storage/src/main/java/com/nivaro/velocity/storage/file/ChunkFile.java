@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.file;
 
-import com.nivaro.velocity.protocol.LittleEndian;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;

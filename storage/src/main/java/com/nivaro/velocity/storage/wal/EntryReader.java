@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
-import com.nivaro.velocity.raft.LogEntry;
+import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.wal.PartitionIndex.Location;
 import java.io.IOException;

@@ -3,10 +3,10 @@ package com.nivaro.velocity.storage.wal;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
-import com.nivaro.velocity.protocol.ByteWriter;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.protocol.Hashes;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.lang.foreign.Arena;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.storage.wal;
 
-import com.nivaro.velocity.raft.LogEntry;
-import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogStorage;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
-import com.nivaro.velocity.raft.LogStorage;
+import com.nivaro.velocity.raft.log.LogStorage;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;

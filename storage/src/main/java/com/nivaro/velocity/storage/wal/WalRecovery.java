@@ -1,8 +1,8 @@
 package com.nivaro.velocity.storage.wal;
 
-import com.nivaro.velocity.raft.LogEntry;
-import com.nivaro.velocity.raft.RecoveredLog;
-import com.nivaro.velocity.raft.RecoveredLog.Condition;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveredLog.Condition;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
-import com.nivaro.velocity.protocol.ByteWriter;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;

@@ -2,8 +2,8 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThatCode;
 
-import com.nivaro.velocity.processor.RecordExpiry;
-import com.nivaro.velocity.protocol.ByteReader;
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 

@@ -3,11 +3,11 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
-import com.nivaro.velocity.processor.CheckpointCut;
-import com.nivaro.velocity.processor.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordGeneration;
-import com.nivaro.velocity.protocol.ByteWriter;
-import com.nivaro.velocity.raft.LogPoint;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.raft.log.LogPoint;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

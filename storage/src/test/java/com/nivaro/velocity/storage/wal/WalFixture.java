@@ -2,9 +2,9 @@ package com.nivaro.velocity.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.raft.LogEntry;
-import com.nivaro.velocity.raft.LogStorage;
-import com.nivaro.velocity.raft.RecoveredLog;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;

@@ -9,9 +9,9 @@ import static com.nivaro.velocity.storage.wal.WalFixture.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.raft.LogEntry;
-import com.nivaro.velocity.raft.RecoveredLog;
-import com.nivaro.velocity.raft.RecoveredLog.Condition;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveredLog.Condition;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;

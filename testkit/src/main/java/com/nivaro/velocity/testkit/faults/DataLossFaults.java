@@ -1,9 +1,9 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.testkit.load.LoadReport;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.os.Directories;
+import com.nivaro.velocity.testkit.report.LoadReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.testkit.ReportJson;
-import com.nivaro.velocity.testkit.load.LoadInterval;
-import com.nivaro.velocity.testkit.load.LoadReport;
+import com.nivaro.velocity.testkit.report.LoadInterval;
+import com.nivaro.velocity.testkit.report.LoadReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;

@@ -1,6 +1,8 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.testkit.workload.Transaction;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReferenceArray;

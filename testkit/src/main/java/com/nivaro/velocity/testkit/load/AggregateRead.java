@@ -5,6 +5,7 @@ import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.ReadResult;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.history.AggregateAnswer;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -9,6 +9,9 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.testkit.history.AggregateAnswer;
 import com.nivaro.velocity.testkit.history.EventTable;
+import com.nivaro.velocity.testkit.workload.KeySpace;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
+import com.nivaro.velocity.testkit.workload.Transaction;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

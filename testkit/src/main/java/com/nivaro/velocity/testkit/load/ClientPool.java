@@ -5,6 +5,8 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

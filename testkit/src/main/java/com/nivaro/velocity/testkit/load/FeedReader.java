@@ -5,6 +5,8 @@ import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.history.RefundTable;
+import com.nivaro.velocity.testkit.workload.KeySpace;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.testkit.history.EventTable;
 import com.nivaro.velocity.testkit.history.RefundTable;
 import com.nivaro.velocity.testkit.history.ViolationKind;
 import com.nivaro.velocity.testkit.history.WriteTable;
+import com.nivaro.velocity.testkit.workload.TransactionSource;
 import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

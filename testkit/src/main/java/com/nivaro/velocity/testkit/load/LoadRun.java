@@ -2,6 +2,15 @@ package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.history.History;
 import com.nivaro.velocity.testkit.history.HistoryOptions;
+import com.nivaro.velocity.testkit.report.GapTracker;
+import com.nivaro.velocity.testkit.report.LoadInterval;
+import com.nivaro.velocity.testkit.report.LoadReport;
+import com.nivaro.velocity.testkit.report.Series;
+import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.workload.KeySpace;
+import com.nivaro.velocity.testkit.workload.RunClock;
+import com.nivaro.velocity.testkit.workload.TransactionSource;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.List;

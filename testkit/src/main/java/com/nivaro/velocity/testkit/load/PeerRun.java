@@ -1,9 +1,17 @@
 package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.testkit.load.LoadReport.Latency;
 import com.nivaro.velocity.testkit.load.PeerClient.Charge;
 import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.report.LoadReport.Latency;
+import com.nivaro.velocity.testkit.report.Series;
+import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.workload.ArrivalProcess;
+import com.nivaro.velocity.testkit.workload.KeySpace;
+import com.nivaro.velocity.testkit.workload.RunClock;
+import com.nivaro.velocity.testkit.workload.Transaction;
+import com.nivaro.velocity.testkit.workload.TransactionSource;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.PrintStream;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -31,7 +39,7 @@ public final class PeerRun {
     public record Zone(String name, PeerClient client, ThreadFactory threadFactory) {}
 
     /**
-     * The members that {@link LoadReport} also has mean the same.
+     * The members that {@code LoadReport} also has mean the same.
      *
      * @param achievedRate of the answers that arrived during the measurement
      */

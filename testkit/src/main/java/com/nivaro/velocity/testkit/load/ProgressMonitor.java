@@ -1,6 +1,12 @@
 package com.nivaro.velocity.testkit.load;
 
-import com.nivaro.velocity.testkit.load.LoadReport.Second;
+import com.nivaro.velocity.testkit.report.LoadReport;
+import com.nivaro.velocity.testkit.report.LoadReport.Second;
+import com.nivaro.velocity.testkit.report.Series;
+import com.nivaro.velocity.testkit.report.SeriesRecorder;
+import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.workload.RunClock;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.PrintStream;
 import java.util.ArrayList;
 import java.util.List;

@@ -5,6 +5,9 @@ import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.testkit.history.RefundTable;
+import com.nivaro.velocity.testkit.workload.KeySpace;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
+import com.nivaro.velocity.testkit.workload.Transaction;
 import java.util.concurrent.CompletableFuture;
 
 /** The refund in one row of the history. */

@@ -9,6 +9,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.testkit.history.ViolationKind;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;

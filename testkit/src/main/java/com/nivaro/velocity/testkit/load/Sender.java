@@ -2,6 +2,10 @@ package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.load.AcknowledgedCharges.Charge;
 import com.nivaro.velocity.testkit.load.LatestAnswers.KeyedAnswer;
+import com.nivaro.velocity.testkit.report.Series;
+import com.nivaro.velocity.testkit.workload.ArrivalProcess;
+import com.nivaro.velocity.testkit.workload.Transaction;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 import java.util.SplittableRandom;
 

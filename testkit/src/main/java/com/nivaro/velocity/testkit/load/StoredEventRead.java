@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.history.StoredEvent;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

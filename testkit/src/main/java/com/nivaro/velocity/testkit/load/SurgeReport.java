@@ -1,5 +1,7 @@
 package com.nivaro.velocity.testkit.load;
 
+import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;

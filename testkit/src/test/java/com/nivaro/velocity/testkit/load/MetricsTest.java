@@ -1,11 +1,15 @@
 package com.nivaro.velocity.testkit.load;
 
-import static com.nivaro.velocity.testkit.load.Series.ORDINARY_AUTHORIZATION;
+import static com.nivaro.velocity.testkit.report.Series.ORDINARY_AUTHORIZATION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.testkit.load.LoadReport.Latency;
+import com.nivaro.velocity.testkit.report.GapTracker;
+import com.nivaro.velocity.testkit.report.LoadReport.Latency;
+import com.nivaro.velocity.testkit.report.SeriesRecorder;
+import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;

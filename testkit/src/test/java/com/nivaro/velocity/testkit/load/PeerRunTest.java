@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.testkit.load.PeerClient.Charge;
 import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.util.HashMap;

@@ -3,6 +3,11 @@ package com.nivaro.velocity.testkit.load;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.nivaro.velocity.testkit.workload.KeySpace;
+import com.nivaro.velocity.testkit.workload.Transaction;
+import com.nivaro.velocity.testkit.workload.TransactionSource;
+import com.nivaro.velocity.testkit.workload.Workload;
+import com.nivaro.velocity.testkit.workload.ZipfDistribution;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;

@@ -1,0 +1,134 @@
+package com.nivaro.velocity.engine.checkpoint;
+
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.host.EngineOptions;
+import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.raft.log.LogPoint;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when a replica takes a checkpoint, and follows it until it is durable. Apply never waits for one. */
+public final class Checkpointer {
+    /** Writes are refused when this many checkpoints' worth of change is in memory, because the disk is too slow. */
+    private static final int MAX_BACKLOG_CHECKPOINTS = 4;
+
+    private static final long MIN_BACKLOG_LIMIT_BYTES = 16L << 20;
+
+    private record Waiter(long index, Request request) {}
+
+    private record FrozenCheckpoint(LogPoint point, CheckpointCut cut) {}
+
+    private final ShardContext context;
+    private final RaftReplica raft;
+    private final PartitionState state;
+    private final PartitionStorage storage;
+    private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
+    private @Nullable FrozenCheckpoint unwritten;
+    private boolean running;
+    private long checkpointIndex;
+    private long requestedIndex;
+    private long thresholdBytes;
+    private long nextCheckpointNanos;
+    private long startNanos;
+
+    public Checkpointer(
+            ShardContext context,
+            RaftReplica raft,
+            PartitionState state,
+            PartitionStorage storage,
+            long checkpointIndex,
+            long nowNanos) {
+        this.context = context;
+        this.raft = raft;
+        this.state = state;
+        this.storage = storage;
+        this.checkpointIndex = checkpointIndex;
+        // Partitions fill at the same rate, so a random first checkpoint staggers all later ones.
+        scheduleCheckpoint(context.random().nextDouble(0.1, 1), nowNanos);
+    }
+
+    /** Returns the log index of the last durable checkpoint. */
+    public long getCheckpointIndex() {
+        return checkpointIndex;
+    }
+
+    public boolean isBehind() {
+        long limitBytes = MAX_BACKLOG_CHECKPOINTS * context.config().options().checkpointBytes();
+        return state.getUncheckpointedBytes() > Math.max(MIN_BACKLOG_LIMIT_BYTES, limitBytes);
+    }
+
+    /** Asks for a checkpoint of everything applied so far. */
+    public void requestCheckpoint() {
+        requestedIndex = raft.getAppliedIndex();
+    }
+
+    /** As {@link #requestCheckpoint()}, and answers {@code request} when that checkpoint is durable. */
+    public void requestCheckpoint(Request request) {
+        if (waiters.size() >= context.config().options().maxPendingRequests()) {
+            request.refuse(ErrorCode.OVERLOADED, "the replica has too many waiting checkpoint requests");
+            return;
+        }
+        requestCheckpoint();
+        waiters.add(new Waiter(requestedIndex, request));
+        notifyWaiters();
+    }
+
+    public void poll(long nowNanos) {
+        if (!running && isDue(nowNanos)) {
+            running = true;
+            startNanos = nowNanos;
+            unwritten = new FrozenCheckpoint(raft.getAppliedPoint(), state.beginCheckpoint());
+            scheduleCheckpoint(context.random().nextDouble(0.9, 1), nowNanos);
+        }
+        FrozenCheckpoint checkpoint = unwritten;
+        // Other replicas can commit an entry before this one has synced it. The checkpoint stays behind the log.
+        if (checkpoint != null && raft.getDurableIndex() >= checkpoint.point().index()) {
+            unwritten = null;
+            storage.writeCheckpoint(checkpoint.point(), checkpoint.cut(), () -> completeCheckpoint(checkpoint.point()));
+        }
+    }
+
+    public void refuseWaiters(VelocityException reason) {
+        waiters.forEach(waiter -> waiter.request().refuse(reason));
+        waiters.clear();
+    }
+
+    /** Returns whether no checkpoint is running or awaited. */
+    public boolean isIdle() {
+        return !running && waiters.isEmpty();
+    }
+
+    private boolean isDue(long nowNanos) {
+        return raft.getAppliedIndex() > checkpointIndex
+                && (requestedIndex > checkpointIndex
+                        || nowNanos >= nextCheckpointNanos
+                        || state.getUncheckpointedBytes() >= thresholdBytes);
+    }
+
+    private void scheduleCheckpoint(double fraction, long nowNanos) {
+        EngineOptions options = context.config().options();
+        thresholdBytes = (long) (options.checkpointBytes() * fraction);
+        nextCheckpointNanos = nowNanos + (long) (options.checkpointIntervalNanos() * fraction);
+    }
+
+    private void completeCheckpoint(LogPoint point) {
+        state.completeCheckpoint();
+        checkpointIndex = point.index();
+        running = false;
+        raft.onCheckpointDurable(checkpointIndex);
+        context.host().getObserver().addWrittenCheckpoint(context.host().getMonotonicNanos() - startNanos);
+        notifyWaiters();
+    }
+
+    private void notifyWaiters() {
+        while (!waiters.isEmpty() && waiters.getFirst().index() <= checkpointIndex) {
+            waiters.remove().request().answerEmpty();
+        }
+    }
+}

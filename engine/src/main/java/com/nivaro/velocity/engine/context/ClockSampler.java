@@ -1,0 +1,158 @@
+package com.nivaro.velocity.engine.context;
+
+import com.nivaro.velocity.engine.Replica;
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.ClusterClock.Reading;
+import com.nivaro.velocity.engine.context.ClusterClock.Sample;
+import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.engine.read.Freshness;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Reads a shard's own clocks and requests those of its peers, for its {@link ClusterClock}. */
+public final class ClockSampler {
+    public static final String STEPPED_BACK_MESSAGE = "the monotonic clock has stepped back; restart the node";
+
+    private static final long INTERVAL_MILLIS = 50;
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(INTERVAL_MILLIS);
+
+    /** The wall clock has a resolution of 1 ms. */
+    private static final long MAX_LOST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
+
+    private static final long MAX_BACKWARD_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final ClusterClock clock = new ClusterClock();
+    private final ShardHost host;
+    private final LayoutHolder layoutHolder;
+    private final PeerMessenger messenger;
+    private final int nodeId;
+    private final long incarnation;
+    private final Set<Integer> requestedNodeIds = new HashSet<>();
+    private long requestNumber;
+    private long nextRequestNanos;
+    private long requestWallMillis;
+    private long wallMillis;
+    private long highestNanos;
+
+    /** The lowest difference between the wall and the monotonic clock since {@link #lostTimeNanos}. */
+    private long wallOffsetNanos = Long.MAX_VALUE;
+
+    /** The highest monotonic instant from which elapsed time may be understated. */
+    private long lostTimeNanos = Freshness.NEVER;
+
+    public ClockSampler(
+            int nodeId, ShardHost host, LayoutHolder layoutHolder, PeerMessenger messenger, long incarnation) {
+        this.nodeId = nodeId;
+        this.host = host;
+        this.layoutHolder = layoutHolder;
+        this.messenger = messenger;
+        this.incarnation = incarnation;
+        highestNanos = host.getMonotonicNanos();
+        nextRequestNanos = highestNanos;
+    }
+
+    ClusterClock getClock() {
+        return clock;
+    }
+
+    /** Updates cluster time, and returns the monotonic instant. */
+    public long readClocks() {
+        long nowNanos = host.getMonotonicNanos();
+        wallMillis = host.getWallMillis();
+        long offsetNanos = wallMillis * 1_000_000 - nowNanos;
+        // The second reading excludes a preemption between the two clocks.
+        if (offsetNanos - MAX_LOST_NANOS > wallOffsetNanos
+                && wallMillis * 1_000_000 - host.getMonotonicNanos() - MAX_LOST_NANOS > wallOffsetNanos) {
+            lostTimeNanos = highestNanos;
+            wallOffsetNanos = offsetNanos;
+        } else if (nowNanos < highestNanos) {
+            lostTimeNanos = highestNanos;
+        }
+        wallOffsetNanos = Math.min(wallOffsetNanos, offsetNanos);
+        highestNanos = Math.max(highestNanos, nowNanos);
+        clock.update(wallMillis, nowNanos);
+        return nowNanos;
+    }
+
+    /** Returns false if the monotonic clock has fallen behind the wall clock, or stepped back, since {@code nanos}. */
+    public boolean canMeasureSince(long nanos) {
+        return nanos > lostTimeNanos;
+    }
+
+    /** Returns whether the shard's timers have stopped, because the monotonic clock is behind an earlier reading. */
+    public boolean hasSteppedBack(long nowNanos) {
+        return highestNanos - nowNanos > MAX_BACKWARD_STEP_NANOS;
+    }
+
+    /** Returns what an operator must know about the clocks and the log time of a replica, or null. */
+    public @Nullable String findProblem(PartitionState state, long nowNanos) {
+        if (hasSteppedBack(nowNanos)) {
+            return STEPPED_BACK_MESSAGE;
+        }
+        String problem = clock.findProblem(state.getLogTime());
+        return problem == null && state.getRewindCompletionTime() > Math.max(state.getLogTime(), clock.getTimeMillis())
+                ? "log time was set back, so aggregates are incomplete until their windows have passed the events that they lost"
+                : problem;
+    }
+
+    /** Asks each node that shares one of {@code replicas} for its clock, if that is due. Returns the next deadline. */
+    public long poll(List<Replica> replicas, long nowNanos) {
+        // A step of either clock discards the samples, so either makes a request due.
+        if (nowNanos >= nextRequestNanos || Math.abs(wallMillis - requestWallMillis) > 2 * INTERVAL_MILLIS) {
+            nextRequestNanos = Shard.getNextMultiple(nowNanos, INTERVAL_NANOS);
+            requestWallMillis = wallMillis;
+            requestNumber++;
+            requestedNodeIds.clear();
+            for (Replica replica : replicas) {
+                for (NodeAddress node : layoutHolder.getLayout().getHolders(replica.getPartition())) {
+                    if (node.id() != nodeId && requestedNodeIds.add(node.id())) {
+                        sendRequest(node.id(), replica.getPartition(), nowNanos);
+                    }
+                }
+            }
+        }
+        return nextRequestNanos;
+    }
+
+    public void receiveRequest(int fromNodeId, int partition, ByteReader request) {
+        messenger
+                .beginMessage(PeerMessageType.CLOCK_REPLY, fromNodeId, partition)
+                .writeLong(host.getWallMillis())
+                .writeBoolean(clock.observesJump())
+                .writeBytes(request.getArray(), request.getOffset(), request.getRemaining());
+        messenger.endMessage();
+    }
+
+    public void receiveReply(int fromNodeId, ByteReader reply) {
+        long peerWallMillis = reply.readLong();
+        boolean observesJump = reply.readBoolean();
+        ClusterLayout layout = layoutHolder.getLayout();
+        int zoneIndex = layout.getZoneIndex(fromNodeId);
+        if (reply.readLong() != incarnation
+                || layout.findNode(nodeId) == null
+                || layout.getZoneIndex(nodeId) == zoneIndex) {
+            return;
+        }
+        long number = reply.readVarLong();
+        Reading request = new Reading(reply.readLong(), reply.readLong());
+        Reading arrival = new Reading(host.getWallMillis(), host.getMonotonicNanos());
+        clock.addSample(zoneIndex, new Sample(number, request, arrival, peerWallMillis, observesJump));
+    }
+
+    private void sendRequest(int toNodeId, int partition, long nowNanos) {
+        messenger
+                .beginMessage(PeerMessageType.CLOCK_REQUEST, toNodeId, partition)
+                .writeLong(incarnation)
+                .writeVarLong(requestNumber)
+                .writeLong(wallMillis)
+                .writeLong(nowNanos);
+        messenger.endMessage();
+    }
+}

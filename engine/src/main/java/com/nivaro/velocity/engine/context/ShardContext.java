@@ -1,0 +1,38 @@
+package com.nivaro.velocity.engine.context;
+
+import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.host.ShardConfig;
+import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.SplittableRandom;
+
+/** What the replicas of one shard share. */
+public record ShardContext(
+        ShardConfig config,
+        LayoutHolder layoutHolder,
+        SchemaHolder schemas,
+        BackfillPacer backfillPacer,
+        ShardHost host,
+        PeerMessenger messenger,
+        ClockSampler clockSampler,
+        SourceProofRounds sourceProofRounds,
+        SplittableRandom random) {
+    public ClusterClock clock() {
+        return clockSampler.getClock();
+    }
+
+    public ClusterLayout getLayout() {
+        return layoutHolder.getLayout();
+    }
+
+    /** Reads a partition number from another node's message. */
+    public int readPartition(ByteReader reader) {
+        int partition = reader.readVarInt();
+        if (partition >= getLayout().getPartitionCount()) {
+            throw new MalformedDataException("partition=%d does not exist".formatted(partition));
+        }
+        return partition;
+    }
+}

@@ -1,0 +1,94 @@
+package com.nivaro.velocity.engine.context;
+
+import com.nivaro.velocity.engine.host.BackupStorage;
+import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogStorage;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Counts the background work on a replica's checkpoint, whose files and memory must outlive that work. */
+public final class TrackedStorage implements PartitionStorage {
+    private final PartitionStorage storage;
+    private int runningCount;
+
+    public TrackedStorage(PartitionStorage storage) {
+        this.storage = storage;
+    }
+
+    public boolean isIdle() {
+        return runningCount == 0;
+    }
+
+    @Override
+    public LogStorage getLog() {
+        return storage.getLog();
+    }
+
+    @Override
+    public boolean hasDamage() {
+        return storage.hasDamage();
+    }
+
+    @Override
+    public boolean[] queryRecordFilter(List<byte[]> keys) {
+        return storage.queryRecordFilter(keys);
+    }
+
+    @Override
+    public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
+        storage.readRecords(keys, trackWork(callback));
+    }
+
+    @Override
+    public void scanRecords(RecordScan scan, Runnable callback) {
+        Consumer<RecordScan> completion = trackWork(_ -> callback.run());
+        storage.scanRecords(scan, () -> completion.accept(scan));
+    }
+
+    @Override
+    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback) {
+        Consumer<LogPoint> completion = trackWork(_ -> callback.run());
+        storage.writeCheckpoint(point, cut, () -> completion.accept(point));
+    }
+
+    @Override
+    public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
+        storage.fetchCheckpoint(sourceNodeId, minimumIndex, trackWork(callback));
+    }
+
+    @Override
+    public @Nullable BackupStorage findBackupStorage() {
+        BackupStorage backupStorage = storage.findBackupStorage();
+        if (backupStorage == null) {
+            return null;
+        }
+        return new BackupStorage() {
+            @Override
+            public void retainCheckpoint(BackupTicket ticket, long minimumIndex, LongConsumer callback) {
+                backupStorage.retainCheckpoint(
+                        ticket, minimumIndex, TrackedStorage.this.<Long>trackWork(callback::accept)::accept);
+            }
+
+            @Override
+            public void storeEntries(BackupTicket ticket, List<byte[]> chunks, LongConsumer callback) {
+                backupStorage.storeEntries(
+                        ticket, chunks, TrackedStorage.this.<Long>trackWork(callback::accept)::accept);
+            }
+        };
+    }
+
+    private <T extends @Nullable Object> Consumer<T> trackWork(Consumer<T> callback) {
+        runningCount++;
+        return result -> {
+            runningCount--;
+            callback.accept(result);
+        };
+    }
+}

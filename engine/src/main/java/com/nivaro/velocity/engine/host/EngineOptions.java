@@ -1,0 +1,26 @@
+package com.nivaro.velocity.engine.host;
+
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Limits of each partition on a shard.
+ *
+ * @param checkpointBytes the most change that a partition collects in memory before it starts a checkpoint
+ * @param checkpointIntervalNanos the longest that any change waits for a checkpoint, which bounds replay at start
+ * @param maxPendingRequests the number of unanswered writes, and of unanswered reads, beyond which more are refused;
+ *     a request counts several times if it is large or reads many records, so that this also bounds their memory
+ * @param maxOutboxBytes the size of undelivered secondary-key deltas beyond which writes are refused
+ */
+public record EngineOptions(
+        long checkpointBytes, long checkpointIntervalNanos, int maxPendingRequests, long maxOutboxBytes) {
+    public static final EngineOptions DEFAULTS =
+            new EngineOptions(64L << 20, TimeUnit.SECONDS.toNanos(60), 16_384, 128L << 20);
+
+    public EngineOptions withCheckpointIntervalNanos(long value) {
+        return new EngineOptions(checkpointBytes, value, maxPendingRequests, maxOutboxBytes);
+    }
+
+    public EngineOptions withMaxPendingRequests(int value) {
+        return new EngineOptions(checkpointBytes, checkpointIntervalNanos, value, maxOutboxBytes);
+    }
+}

@@ -1,0 +1,43 @@
+package com.nivaro.velocity.engine.host;
+
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogStorage;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The files of one replica. No method blocks, and callbacks run later on the shard's thread. A failed fsync or a
+ * damaged file stops the node instead of reaching a callback.
+ */
+public interface PartitionStorage {
+    LogStorage getLog();
+
+    /** Returns false only for the keys that no completed checkpoint holds. It consults a filter in memory. */
+    boolean[] queryRecordFilter(List<byte[]> keys);
+
+    /** Reads checkpointed records. The result has the value of each key, or null, in the order of {@code keys}. */
+    void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback);
+
+    /** Runs {@code scan} over the checkpointed records, off the shard's thread. */
+    void scanRecords(RecordScan scan, Runnable callback);
+
+    /** Installs {@code cut} durably, and retries while the disk is full. */
+    void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback);
+
+    /**
+     * Replaces this replica's checkpoint, durably, by one of {@code sourceNodeId} at {@code minimumIndex} or later. On
+     * failure the callback gets null and the old checkpoint is intact.
+     */
+    void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback);
+
+    /** Returns whether damage has been found in the checkpoint, until {@link #fetchCheckpoint} replaces it. */
+    boolean hasDamage();
+
+    /** Returns null if the files are not on a real disk, and so cannot be backed up. */
+    default @Nullable BackupStorage findBackupStorage() {
+        return null;
+    }
+}

@@ -1,0 +1,67 @@
+package com.nivaro.velocity.engine.host;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The clocks and links of a {@code Shard}: a node in production, the simulator in tests. */
+public interface ShardHost {
+    long getMonotonicNanos();
+
+    long getWallMillis();
+
+    /**
+     * Returns the buffer for whole frames to {@code Shard#receivePeerFrame} on any shard of another node. The host
+     * sends it after the poll, or drops it if the link is down.
+     */
+    ByteWriter getPeerBuffer(int nodeId);
+
+    /** As {@link #getPeerBuffer}, for a shard of this node, which may be the calling shard. */
+    ByteWriter getShardBuffer(int shardIndex);
+
+    /** Returns false while the link to another node is down or its buffer is full. */
+    boolean isWritable(int nodeId);
+
+    /** Returns whether any shard of this node has recently had input from the other node. */
+    default boolean isReachable(int nodeId) {
+        return true;
+    }
+
+    /** Returns whether {@code Shard#isCatchingUp} was recently true for any shard of this node. */
+    boolean isNodeCatchingUp();
+
+    /** Returns a message while the disk or the memory budget is exhausted, and null otherwise. */
+    @Nullable
+    String getResourceShortage();
+
+    /** Tells this shard's clients about a partition's new owner. */
+    void onOwnerChanged(PartitionOwner owner);
+
+    /** Tells this shard's clients about a newer schema, before any answer that uses it. */
+    default void onSchemaChanged(Schema schema) {}
+
+    void addCounters(Map<String, Long> counters);
+
+    default ShardObserver getObserver() {
+        return ShardObserver.NONE;
+    }
+
+    /** Answers a request for the metadata group, now or later, or throws {@link VelocityException}. */
+    default void receiveMetadataRequest(
+            ClientSession session, FrameType type, long requestId, long deadlineNanos, ByteReader body) {
+        throw new VelocityException(ErrorCode.WRONG_SHARD, "this host has no metadata group");
+    }
+
+    /** Returns the node's replica of the metadata group, if there is one and this shard's status should list it. */
+    default List<ShardStatus.Replica> getMetadataReplicas() {
+        return List.of();
+    }
+}

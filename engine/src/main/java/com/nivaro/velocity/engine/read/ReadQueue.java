@@ -1,0 +1,237 @@
+package com.nivaro.velocity.engine.read;
+
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.checkpoint.Checkpointer;
+import com.nivaro.velocity.engine.context.ClockSampler;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.delta.SourceProof;
+import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.engine.request.QueueAdmission;
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.delta.KeyFingerprints;
+import com.nivaro.velocity.processor.request.PreparedRead;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a replica's reads until its state is provably current enough for them, and answers them. */
+public final class ReadQueue {
+    /** Scans are further apart when more reads wait, so that a cut-off replica spends a bounded share of time on them. */
+    private static final long SCAN_INTERVAL_NANOS_PER_READ = 500;
+
+    private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+    private static final long NO_ROUND = Long.MAX_VALUE;
+    private static final int POSITIONS_PER_WEIGHT = 64;
+
+    /** A read from its arrival until its answer. */
+    private static final class PendingRead {
+        final Request request;
+        final ReadBounds bounds;
+        final PreparedRead prepared;
+        final Freshness freshness;
+        final int weight;
+        final char keyFingerprint;
+        long requiredRound = NO_ROUND;
+
+        /** The checkpointed value of each record key, valid while no further checkpoint has completed. */
+        List<byte @Nullable []> checkpointedRecords = List.of();
+
+        long checkpointIndex = -1;
+
+        PendingRead(Request request, ReadBounds bounds, PreparedRead prepared, Freshness freshness, int weight) {
+            this.request = request;
+            this.bounds = bounds;
+            this.prepared = prepared;
+            this.freshness = freshness;
+            this.weight = weight;
+            keyFingerprint = prepared.isSecondaryKey() ? prepared.getKeyFingerprint() : KeyFingerprints.ANY_KEY;
+        }
+    }
+
+    private final ShardContext context;
+    private final PartitionState state;
+    private final PartitionStorage storage;
+    private final Checkpointer checkpointer;
+    private final PrimaryFreshness primaryFreshness;
+    private final SecondaryFreshness secondaryFreshness;
+    private final QueueAdmission admission;
+    private final ArrayDeque<PendingRead> waitingReads = new ArrayDeque<>();
+
+    /** Of the reads that wait here or for a lookup; see {@code EngineOptions#maxPendingRequests}. */
+    private int pendingWeight;
+
+    private long lastScanNanos;
+    private @Nullable VelocityException refusal;
+
+    public ReadQueue(
+            ShardContext context,
+            PrimaryFreshness primaryFreshness,
+            PartitionStorage storage,
+            Checkpointer checkpointer,
+            long nowNanos) {
+        this.context = context;
+        this.primaryFreshness = primaryFreshness;
+        this.storage = storage;
+        this.checkpointer = checkpointer;
+        admission = new QueueAdmission(context.config().options().maxPendingRequests());
+        state = primaryFreshness.state();
+        secondaryFreshness = new SecondaryFreshness(
+                context.sourceProofRounds(),
+                state,
+                primaryFreshness.ownPartition(),
+                context.getLayout().getPartitionCount());
+        lastScanNanos = nowNanos;
+    }
+
+    /** {@code nowNanos} must have been read after the request arrived, or the staleness would be understated. */
+    public void receiveRead(FrameType type, Request request, ByteReader body, long nowNanos) {
+        if (refusal != null) {
+            request.refuse(refusal);
+            return;
+        }
+        if (context.clockSampler().hasSteppedBack(nowNanos)) {
+            // No round would start, and the refusal sends the client to another replica.
+            request.refuse(ErrorCode.NO_QUORUM, ClockSampler.STEPPED_BACK_MESSAGE);
+            return;
+        }
+        if (!admission.hasRoom(request.session(), pendingWeight)) {
+            request.refuse(ErrorCode.OVERLOADED, "the replica has too many waiting reads");
+            return;
+        }
+        ReadBounds bounds = ReadBounds.read(body, context.getLayout().getPartitionCount());
+        PreparedRead prepared = state.prepareRead(type, body);
+        Freshness freshness = prepared.isSecondaryKey() ? secondaryFreshness : primaryFreshness;
+        int weight = Math.max(1, prepared.getRecordKeys().length) + bounds.partitions().length / POSITIONS_PER_WEIGHT;
+        PendingRead read = new PendingRead(
+                admission.admitRequest(request, weight, pendingWeight), bounds, prepared, freshness, weight);
+        // Renewing the proof at half the bound keeps a stream of bounded-stale reads from ever waiting.
+        if (!isWithin(freshness, bounds.maxStalenessNanos() / 2, nowNanos) || !bounds.arePositionsReached(freshness)) {
+            read.requiredRound = freshness.requestRound();
+        }
+        advanceRead(read, nowNanos);
+    }
+
+    public void addSourceProof(int source, SourceProof proof) {
+        secondaryFreshness.addProof(source, proof);
+    }
+
+    /** Answers the reads that are ready or have timed out, and returns the next deadline. */
+    public long poll(long nowNanos) {
+        if (waitingReads.isEmpty()) {
+            return Shard.NO_DEADLINE;
+        }
+        long nextScanNanos = lastScanNanos + waitingReads.size() * SCAN_INTERVAL_NANOS_PER_READ;
+        if (nowNanos < nextScanNanos) {
+            return nextScanNanos;
+        }
+        lastScanNanos = nowNanos;
+        for (int remainingCount = waitingReads.size(); remainingCount > 0; remainingCount--) {
+            PendingRead read = waitingReads.remove();
+            pendingWeight -= read.weight;
+            if (!read.request.session().isClosed()) {
+                advanceRead(read, nowNanos);
+            }
+        }
+        return waitingReads.isEmpty() ? Shard.NO_DEADLINE : nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
+    }
+
+    /** Refuses all reads from now on, because the state is about to be replaced or removed. */
+    public void close(VelocityException reason) {
+        refusal = reason;
+        waitingReads.forEach(read -> read.request.refuse(reason));
+        waitingReads.clear();
+    }
+
+    /** Returns whether every kind of key has been proven current within {@code maxStalenessNanos}. */
+    public boolean isCurrent(long maxStalenessNanos, long nowNanos) {
+        return refusal == null
+                && isWithin(primaryFreshness, maxStalenessNanos, nowNanos)
+                && isWithin(secondaryFreshness, maxStalenessNanos, nowNanos);
+    }
+
+    public long getSecondaryFreshInstantNanos() {
+        return secondaryFreshness.getFreshInstantNanos();
+    }
+
+    private void advanceRead(PendingRead read, long nowNanos) {
+        boolean withinBound = isWithin(read.freshness, read.bounds.maxStalenessNanos(), nowNanos);
+        if (!withinBound && read.requiredRound == NO_ROUND) {
+            read.requiredRound = read.freshness.requestRound();
+        }
+        boolean current = withinBound
+                || (read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint)
+                        && (context.clock().isKnown() || !read.prepared.hasAggregates()));
+        if (current && read.bounds.arePositionsReached(read.freshness)) {
+            if (read.prepared.getRecordKeys().length == 0
+                    || read.checkpointIndex == checkpointer.getCheckpointIndex()) {
+                answerRead(read, withinBound, nowNanos);
+            } else {
+                lookUpRecords(read);
+            }
+        } else if (nowNanos < read.request.deadlineNanos()) {
+            pendingWeight += read.weight;
+            waitingReads.add(read);
+        } else if (current) {
+            read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica did not reach min_position in time");
+        } else {
+            read.request.refuse(ErrorCode.NO_QUORUM, "the replica could not confirm in time that it is current");
+        }
+    }
+
+    private void lookUpRecords(PendingRead read) {
+        long checkpointIndex = checkpointer.getCheckpointIndex();
+        pendingWeight += read.weight;
+        storage.readRecords(List.of(read.prepared.getRecordKeys()), records -> {
+            pendingWeight -= read.weight;
+            if (refusal != null) {
+                read.request.refuse(refusal);
+                return;
+            }
+            read.checkpointedRecords = records;
+            read.checkpointIndex = checkpointIndex;
+            advanceRead(read, context.clockSampler().readClocks());
+        });
+    }
+
+    private void answerRead(PendingRead read, boolean stale, long nowNanos) {
+        byte[][] keys = read.prepared.getRecordKeys();
+        byte[] @Nullable [] stored = new byte[keys.length][];
+        for (int index = 0; index < keys.length; index++) {
+            byte[] recent = state.findRecentRecord(keys[index]);
+            stored[index] = recent != null ? recent : read.checkpointedRecords.get(index);
+        }
+        long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
+        long stalenessMillis = stale ? Math.ceilDiv(nowNanos - getFreshNanos(read.freshness), 1_000_000) : 0;
+        read.request.answer(writer -> {
+            writer.writeVarLong(state.getEpoch())
+                    .writeVarLong(state.getOffset())
+                    .writeVarLong(asOf);
+            writer.writeBoolean(stale).writeVarLong(stalenessMillis);
+            int bodyOffset = writer.getSize();
+            read.prepared.writeAnswer(stored, asOf, writer);
+            if (read.prepared.hasAggregates() && context.clock().findProblem(state.getLogTime()) != null) {
+                AggregateValues.markAllIncomplete(writer, bodyOffset);
+            }
+        });
+    }
+
+    private boolean isWithin(Freshness freshness, long maxStalenessNanos, long nowNanos) {
+        if (maxStalenessNanos == 0) {
+            return false;
+        }
+        long freshNanos = getFreshNanos(freshness);
+        return context.clockSampler().canMeasureSince(freshNanos) && nowNanos - freshNanos <= maxStalenessNanos;
+    }
+
+    /** A cut-off replica answers as of the last cluster time that it knew, which is as stale as its state. */
+    private long getFreshNanos(Freshness freshness) {
+        return Math.min(freshness.getFreshInstantNanos(), context.clock().getKnownNanos());
+    }
+}

@@ -1,0 +1,74 @@
+package com.nivaro.velocity.engine.request;
+
+import com.nivaro.velocity.engine.host.ClientSession;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.Responses;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The envelope of a client request, which gets exactly one response. */
+public record Request(ClientSession session, long id, long deadlineNanos, RequestMeter.@Nullable Sample sample) {
+    /** For a request that does not come from a client, and is not measured. */
+    public Request(ClientSession session, long id, long deadlineNanos) {
+        this(session, id, deadlineNanos, null);
+    }
+
+    /** Reads a timeout in milliseconds, and returns when it ends. */
+    public static long readDeadlineNanos(ByteReader frame, long arrivalNanos) {
+        return arrivalNanos + Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS) * 1_000_000;
+    }
+
+    /** Returns the buffer for the response, which the caller writes at once. */
+    public ByteWriter beginResponse() {
+        if (sample != null) {
+            sample.recordResponse();
+        }
+        return session.getResponseBuffer();
+    }
+
+    public void refuse(VelocityException reason) {
+        refuse(reason.getCode(), String.valueOf(reason.getMessage()));
+    }
+
+    public void refuseMalformed(MalformedDataException cause) {
+        refuse(ErrorCode.INVALID_INPUT, "malformed request: " + cause.getMessage());
+    }
+
+    public void refuse(ErrorCode code, String message) {
+        Responses.writeError(beginRefusal(code), id, code, message);
+    }
+
+    public void redirect(int ownerNodeId, long epoch) {
+        Responses.writeError(
+                beginRefusal(ErrorCode.NOT_OWNER),
+                id,
+                ErrorCode.NOT_OWNER,
+                "this node does not own the partition",
+                ownerNodeId,
+                epoch);
+    }
+
+    /** Responds with an answer whose body {@code bodyEncoder} writes. */
+    public void answer(Consumer<ByteWriter> bodyEncoder) {
+        ByteWriter writer = beginResponse();
+        int prefixOffset = Responses.beginAnswer(writer, id);
+        bodyEncoder.accept(writer);
+        writer.endLengthPrefix(prefixOffset);
+    }
+
+    public void answerEmpty() {
+        answer(writer -> {});
+    }
+
+    private ByteWriter beginRefusal(ErrorCode code) {
+        if (sample != null) {
+            sample.recordRefusal(code);
+        }
+        return beginResponse();
+    }
+}

@@ -1,0 +1,40 @@
+package com.nivaro.velocity.engine.write;
+
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.ArrayDeque;
+import java.util.function.Consumer;
+
+/**
+ * Writes that wait while a new owner applies the earlier entries, or while it changes the schema. They are kept as sent,
+ * because the schema that validates them is not known yet.
+ */
+final class DeferredWrites {
+    /** A request and its body. */
+    record Write(FrameType type, Request request, byte[] body) {}
+
+    private final ArrayDeque<Write> writes = new ArrayDeque<>();
+    private int weight;
+
+    void addWrite(FrameType type, Request request, ByteReader body) {
+        weight += PendingWrite.computeWeight(body.getRemaining());
+        writes.add(new Write(type, request, body.readBytes(body.getRemaining())));
+    }
+
+    boolean isEmpty() {
+        return writes.isEmpty();
+    }
+
+    int getWeight() {
+        return weight;
+    }
+
+    /** Removes all writes, and passes them to {@code action} in the order of their arrival. */
+    void drainWrites(Consumer<Write> action) {
+        weight = 0;
+        while (!writes.isEmpty()) {
+            action.accept(writes.remove());
+        }
+    }
+}

@@ -1,0 +1,154 @@
+package com.nivaro.velocity.engine.write;
+
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.ClusterClock;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.LittleEndian;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Collects an owner's commands into log entries and stamps them with log time. An entry is proposed as soon as the
+ * previous one is durable here, so batches grow with load and an idle partition adds no delay.
+ */
+public final class EntryProposer {
+    /** The followers can commit without the owner's disk, so a slow fsync holds an entry back for at most this long. */
+    private static final long MAX_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    /** A partition with a retention logs an entry every few seconds, so this gap is an outage or a clock fault. */
+    private static final long MIN_JUMP_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+    public static final int MAX_ENTRY_BYTES = 128 * 1024;
+    private static final int HEADER_BYTES = RaftReplica.PAYLOAD_HEADER_BYTES + Long.BYTES;
+
+    private final RaftReplica raft;
+    private final ClusterClock clock;
+    private final PartitionState state;
+    private final ByteWriter openEntry = new ByteWriter();
+    private final ArrayDeque<ProposedEntry> proposedEntries = new ArrayDeque<>();
+    private List<PendingWrite> openWrites = new ArrayList<>();
+    private int openCommandCount;
+    private long lastProposalNanos;
+    private long logTime;
+    private boolean isTimeStepPending;
+
+    EntryProposer(RaftReplica raft, ClusterClock clock, PartitionState state, long nowNanos) {
+        this.raft = raft;
+        this.clock = clock;
+        this.state = state;
+        logTime = state.getLogTime();
+        lastProposalNanos = nowNanos;
+        openEntry.reserveBytes(HEADER_BYTES);
+    }
+
+    /** Returns the log time of the open entry, or else of the last one. */
+    long getLogTime() {
+        return logTime;
+    }
+
+    /** Returns whether log time has to be set back or to jump, which all other commands wait for. */
+    boolean isSteppingTime() {
+        return isTimeStepPending
+                || clock.refutes(logTime)
+                || (clock.getTimeMillis() - logTime >= MIN_JUMP_MILLIS && logTime > 0 && state.hasRetention());
+    }
+
+    /** Proposes the step of {@link #isSteppingTime} once every earlier entry has been applied. */
+    void proposeTimeStep(long nowNanos) {
+        if (openCommandCount == 0 && proposedEntries.isEmpty()) {
+            state.writeTimeStepCommand(clock.getTimeMillis(), openEntry);
+            openCommandCount++;
+            proposeEntry(nowNanos);
+            logTime = clock.getTimeMillis();
+            isTimeStepPending = true;
+        }
+    }
+
+    void addWrite(PendingWrite write, long nowNanos) {
+        stampEntry();
+        write.prepared.writeCommand(write.stored, logTime, openEntry);
+        write.commandIndex = openCommandCount;
+        openWrites.add(write);
+        countCommand(nowNanos);
+    }
+
+    /** Adds the one command that {@code commandEncoder} writes. Nothing is added if it throws. */
+    public void addInternalCommand(Consumer<ByteWriter> commandEncoder, long nowNanos) {
+        stampEntry();
+        int previousSize = openEntry.getSize();
+        try {
+            commandEncoder.accept(openEntry);
+        } catch (MalformedDataException exception) {
+            openEntry.truncate(previousSize);
+            throw exception;
+        }
+        countCommand(nowNanos);
+    }
+
+    /** Proposes the open entry if it is due, and returns the next deadline. */
+    long poll(long nowNanos) {
+        if (openCommandCount == 0) {
+            return Shard.NO_DEADLINE;
+        }
+        if (raft.getDurableIndex() < raft.getLastIndex() && nowNanos < lastProposalNanos + MAX_OPEN_NANOS) {
+            return lastProposalNanos + MAX_OPEN_NANOS;
+        }
+        proposeEntry(nowNanos);
+        return Shard.NO_DEADLINE;
+    }
+
+    /** Returns the requests of the entry at {@code index}, which is the next to be applied. */
+    ProposedEntry removeProposedEntry(long index) {
+        ProposedEntry entry = proposedEntries.poll();
+        if (entry == null || entry.index() != index) {
+            throw new IllegalStateException("the owner in epoch=%d applies index=%d, which it did not propose"
+                    .formatted(raft.getEpoch(), index));
+        }
+        isTimeStepPending = false;
+        return entry;
+    }
+
+    void forEachOpenWrite(Consumer<PendingWrite> action) {
+        openWrites.forEach(action);
+    }
+
+    void abandonProposedRequests(String reason) {
+        proposedEntries.forEach(entry -> entry.answers().abandonRequests(reason));
+    }
+
+    private void countCommand(long nowNanos) {
+        openCommandCount++;
+        if (openEntry.getSize() >= MAX_ENTRY_BYTES) {
+            proposeEntry(nowNanos);
+        }
+    }
+
+    private void proposeEntry(long nowNanos) {
+        LittleEndian.putLong(openEntry.getArray(), RaftReplica.PAYLOAD_HEADER_BYTES, logTime);
+        long index = raft.propose(openEntry.toByteArray());
+        EntryAnswers answers = new EntryAnswers(openCommandCount);
+        for (PendingWrite write : openWrites) {
+            if (!write.request.session().tryDelegateAnswer(write.request.id(), index, write.commandIndex)) {
+                answers.setRequest(write.commandIndex, write.request);
+            }
+        }
+        proposedEntries.add(new ProposedEntry(index, openWrites, answers));
+        openCommandCount = 0;
+        openWrites = new ArrayList<>(openWrites.size());
+        openEntry.truncate(HEADER_BYTES);
+        lastProposalNanos = nowNanos;
+    }
+
+    /** An entry gets its time with its first command, so every command is checked at the time at which it is applied. */
+    private void stampEntry() {
+        if (openCommandCount == 0 && !isSteppingTime()) {
+            logTime = Math.max(logTime, clock.getTimeMillis());
+        }
+    }
+}

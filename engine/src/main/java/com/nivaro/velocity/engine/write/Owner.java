@@ -1,0 +1,164 @@
+package com.nivaro.velocity.engine.write;
+
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.checkpoint.Checkpointer;
+import com.nivaro.velocity.engine.context.ClusterClock;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.delta.OutboxTrimmer;
+import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.request.PreparedWrite;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The work of a partition's owner during one epoch, from the moment it has applied everything before that epoch. A
+ * write is latched, looked up, added to an entry, and answered when the entry is applied.
+ */
+public final class Owner {
+    private static final long DIGEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final ShardHost host;
+    private final ClusterClock clock;
+    private final RaftReplica raft;
+    private final PartitionState state;
+    private final RecordLookups lookups;
+    private final RecordLatches latches;
+    private final EntryProposer proposer;
+    private final OutboxTrimmer trimmer;
+    private final DeltaReceiver deltaReceiver;
+    private final SchemaUpdater schemaUpdater;
+    private final Backfiller backfiller;
+    private final Consumer<PendingWrite> writeQueue = this::addWrite;
+    private final Consumer<PendingWrite> writeCompletion = this::completeWrite;
+    private int pendingWeight;
+    private long nextDigestNanos;
+    private long digestOffset;
+
+    public Owner(
+            ShardContext context,
+            RaftReplica raft,
+            PartitionState state,
+            PartitionStorage storage,
+            Checkpointer checkpointer,
+            OutboxTrimmer trimmer,
+            long nowNanos) {
+        host = context.host();
+        clock = context.clock();
+        this.raft = raft;
+        this.state = state;
+        this.trimmer = trimmer;
+        lookups = new RecordLookups(state, storage);
+        latches = new RecordLatches(lookups::addWrite);
+        proposer = new EntryProposer(raft, context.clock(), state, nowNanos);
+        deltaReceiver = new DeltaReceiver(context, state, proposer);
+        schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
+        backfiller = new Backfiller(context, raft, state, storage, checkpointer);
+        nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
+        digestOffset = state.getOffset();
+        if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
+            // This command precedes all others of the timeline. Tokens of lost writes wait until it moves the offset.
+            UUID timelineId =
+                    new UUID(context.random().nextLong(), context.random().nextLong());
+            proposer.addInternalCommand(entry -> state.writeForkCommand(timelineId, entry), nowNanos);
+        }
+    }
+
+    void addWrite(PendingWrite write) {
+        pendingWeight += write.weight;
+        latches.acquire(write);
+    }
+
+    /** Returns whether new writes must wait. */
+    boolean isChangingSchema() {
+        return schemaUpdater.isChangingSchema();
+    }
+
+    int getPendingWeight() {
+        return pendingWeight;
+    }
+
+    public DeltaReceiver getDeltaReceiver() {
+        return deltaReceiver;
+    }
+
+    /** Turns input into log entries, before replication is polled. Returns the next deadline. */
+    public long proposeCommands(long nowNanos) {
+        if (!raft.canPropose()) {
+            return Shard.NO_DEADLINE;
+        }
+        if (proposer.isSteppingTime()) {
+            proposer.proposeTimeStep(nowNanos);
+            return proposer.poll(nowNanos);
+        }
+        if (clock.isKnown()) {
+            addCompletedWrites(nowNanos);
+        }
+        // During a shortage writes are refused, so only this command advances log time, which frees window memory.
+        // On an idle partition it lets expired events leave the disk, and time complete a pending version.
+        if (nowNanos >= nextDigestNanos
+                && (state.getOffset() > digestOffset
+                        || host.getResourceShortage() != null
+                        || state.hasRetention()
+                        || state.getSchema().isPending())) {
+            proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
+            nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
+            digestOffset = state.getOffset() + 1;
+        }
+        trimmer.proposeTrim(state, proposer, nowNanos);
+        schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);
+        return proposer.poll(nowNanos);
+    }
+
+    /** Acts on the entries that were applied, after replication is polled. Returns the next deadline. */
+    public long poll(long nowNanos) {
+        long deadline = isChangingSchema() ? Shard.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
+        deadline = Math.min(deadline, lookups.poll(nowNanos));
+        return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
+                        && raft.canPropose()
+                        && !proposer.isSteppingTime()
+                ? nowNanos
+                : deadline;
+    }
+
+    public void applyEntry(long index, long epoch, byte[] payload, int offset) {
+        ProposedEntry entry = proposer.removeProposedEntry(index);
+        state.applyEntry(epoch, payload, offset, entry.answers());
+        entry.writes().forEach(writeCompletion);
+    }
+
+    /** Answers every pending write, because ownership has ended. Only the proposed ones can still take effect. */
+    public void abortWrites(Consumer<PendingWrite> redirection) {
+        proposer.abandonProposedRequests("the owner lost its majority after it logged the request");
+        proposer.forEachOpenWrite(redirection);
+        lookups.forEachWrite(redirection);
+        latches.forEachWaiter(redirection);
+    }
+
+    private void addCompletedWrites(long nowNanos) {
+        String timeProblem = clock.findProblem(proposer.getLogTime());
+        // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
+        long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
+        for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
+            if (nowNanos > write.request.deadlineNanos()) {
+                write.request.refuse(ErrorCode.OVERLOADED, "the request timed out before it was logged");
+                completeWrite(write);
+            } else if (timeProblem != null && write.prepared.getRequiredTime() > supportedTime) {
+                write.request.refuse(ErrorCode.NO_QUORUM, timeProblem);
+                completeWrite(write);
+            } else {
+                proposer.addWrite(write, nowNanos);
+            }
+        }
+    }
+
+    private void completeWrite(PendingWrite write) {
+        pendingWeight -= write.weight;
+        latches.release(write);
+    }
+}

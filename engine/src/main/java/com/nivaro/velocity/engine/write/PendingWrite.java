@@ -1,0 +1,43 @@
+package com.nivaro.velocity.engine.write;
+
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.processor.request.PreparedWrite;
+import org.jspecify.annotations.Nullable;
+
+/** A write from its arrival at the owner until its command is applied. */
+public final class PendingWrite {
+    private static final int BYTES_PER_WEIGHT = 1024;
+
+    public final Request request;
+    final PreparedWrite prepared;
+    final RecordKey[] keys;
+
+    /** What it counts against {@code EngineOptions#maxPendingRequests}. */
+    final int weight;
+
+    /** The current value of each of {@link #keys}, complete once the lookup has finished. */
+    final byte[] @Nullable [] stored;
+
+    /** Whether a stored record is expected, as for a decision on an old event, so that its lookup reads the disk. */
+    final boolean expectsRecord;
+
+    /** The index of its command within the log entry. */
+    int commandIndex;
+
+    PendingWrite(Request request, PreparedWrite prepared, int bodyBytes, boolean expectsRecord) {
+        weight = computeWeight(bodyBytes);
+        this.expectsRecord = expectsRecord;
+        this.request = request;
+        this.prepared = prepared;
+        byte[][] recordKeys = prepared.getRecordKeys();
+        keys = new RecordKey[recordKeys.length];
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = new RecordKey(recordKeys[index]);
+        }
+        stored = new byte[keys.length][];
+    }
+
+    static int computeWeight(int bodyBytes) {
+        return 1 + bodyBytes / BYTES_PER_WEIGHT;
+    }
+}

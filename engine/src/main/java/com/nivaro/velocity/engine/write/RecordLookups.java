@@ -1,0 +1,181 @@
+package com.nivaro.velocity.engine.write;
+
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.host.PartitionStorage;
+import com.nivaro.velocity.processor.PartitionState;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the stored records of latched writes: at once if recent or filtered out, otherwise in batches off the shard's thread. */
+final class RecordLookups {
+    /** A batch that takes longer than this is reading the disk, so later writes do not wait for it. */
+    private static final long SLOW_BATCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+
+    private static final int MAX_RUNNING_BATCHES = 8;
+
+    /** This many writes are looked up together, so that their cache misses overlap. */
+    private static final int PREFETCH_COUNT = 32;
+
+    private final PartitionState state;
+    private final PartitionStorage storage;
+    private final Set<PendingWrite> runningWrites = new LinkedHashSet<>();
+    private final List<PendingWrite> latchedWrites = new ArrayList<>();
+
+    private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
+
+    /** For each write that reads key state, the number of completed checkpoints when its lookup began. */
+    private final Map<PendingWrite, Long> checkpointCountByWrite = new HashMap<>();
+
+    private List<PendingWrite> queuedWrites = new ArrayList<>();
+    private int runningBatchCount;
+    private long lastStartNanos;
+
+    RecordLookups(PartitionState state, PartitionStorage storage) {
+        this.state = state;
+        this.storage = storage;
+    }
+
+    void addWrite(PendingWrite write) {
+        latchedWrites.add(write);
+
+        if (latchedWrites.size() == PREFETCH_COUNT) {
+            lookUpLatchedWrites();
+        }
+    }
+
+    /** Starts a batch if one is due, and returns the next deadline. */
+    long poll(long nowNanos) {
+        if (queuedWrites.isEmpty() || runningBatchCount == MAX_RUNNING_BATCHES) {
+            return Shard.NO_DEADLINE;
+        }
+        if (runningBatchCount > 0 && nowNanos < lastStartNanos + SLOW_BATCH_NANOS) {
+            return lastStartNanos + SLOW_BATCH_NANOS;
+        }
+        runningBatchCount++;
+        lastStartNanos = nowNanos;
+        readRecords(queuedWrites, () -> runningBatchCount--);
+        queuedWrites = new ArrayList<>();
+        return Shard.NO_DEADLINE;
+    }
+
+    /** Returns the next write whose records are all known and current, or null. Its command must be written at once. */
+    @Nullable
+    PendingWrite pollCompleted() {
+        if (completed.isEmpty() && !latchedWrites.isEmpty()) {
+            lookUpLatchedWrites();
+        }
+        PendingWrite write = completed.poll();
+        while (write != null && write.prepared.readsKeyState() && !tryRefreshKeyState(write)) {
+            lookUpInMemory(List.of(write));
+            write = completed.poll();
+        }
+        return write;
+    }
+
+    /** Returns whether {@link #pollCompleted} has work to do. */
+    boolean hasCompleted() {
+        return !completed.isEmpty() || !latchedWrites.isEmpty();
+    }
+
+    void forEachWrite(Consumer<PendingWrite> action) {
+        completed.forEach(action);
+        latchedWrites.forEach(action);
+        runningWrites.forEach(action);
+        queuedWrites.forEach(action);
+    }
+
+    private void lookUpLatchedWrites() {
+        lookUpInMemory(latchedWrites);
+        latchedWrites.clear();
+    }
+
+    /**
+     * A record that is in no generation now is either in storage or absent: a generation is freed only after its
+     * checkpoint is installed, and the latch keeps the record unchanged.
+     */
+    private void lookUpInMemory(List<PendingWrite> writes) {
+        List<byte[]> keys = new ArrayList<>(writes.size());
+        for (PendingWrite write : writes) {
+            for (RecordKey key : write.keys) {
+                keys.add(key.bytes);
+            }
+        }
+        state.prefetchRecentRecords(keys);
+        boolean[] filterMatches = storage.queryRecordFilter(keys);
+        int keyIndex = 0;
+        for (PendingWrite write : writes) {
+            boolean needsStorage = false;
+            for (int index = 0; index < write.keys.length; index++, keyIndex++) {
+                write.stored[index] = state.findRecentRecord(write.keys[index].bytes);
+                needsStorage |= write.stored[index] == null && filterMatches[keyIndex];
+            }
+            continueLookup(write, needsStorage);
+        }
+    }
+
+    private void continueLookup(PendingWrite write, boolean needsStorage) {
+        if (write.prepared.readsKeyState()) {
+            checkpointCountByWrite.put(write, state.getCompletedCheckpointCount());
+        }
+        if (!needsStorage) {
+            completed.add(write);
+        } else if (write.expectsRecord) {
+            // Read apart from the others, so that no authorization waits for a months-old charge.
+            readRecords(List.of(write), () -> {});
+        } else {
+            queuedWrites.add(write);
+        }
+    }
+
+    /**
+     * Key state has no latch, so it may have changed since the lookup. The change is then in a generation, unless a
+     * checkpoint has completed meanwhile; in that case the lookup must be repeated.
+     */
+    private boolean tryRefreshKeyState(PendingWrite write) {
+        long checkpointCount = Objects.requireNonNull(checkpointCountByWrite.remove(write));
+        int stateIndex = write.keys.length - 1;
+        byte[] recent = state.findRecentRecord(write.keys[stateIndex].bytes);
+        if (recent != null) {
+            write.stored[stateIndex] = recent;
+        }
+        return recent != null || checkpointCount == state.getCompletedCheckpointCount();
+    }
+
+    private void readRecords(List<PendingWrite> batch, Runnable callback) {
+        List<byte[]> keys = new ArrayList<>();
+        for (PendingWrite write : batch) {
+            runningWrites.add(write);
+            for (int index = 0; index < write.keys.length; index++) {
+                if (write.stored[index] == null) {
+                    keys.add(write.keys[index].bytes);
+                }
+            }
+        }
+        storage.readRecords(keys, values -> {
+            completeBatch(batch, values);
+            callback.run();
+        });
+    }
+
+    private void completeBatch(List<PendingWrite> batch, List<byte @Nullable []> values) {
+        int valueIndex = 0;
+        for (PendingWrite write : batch) {
+            for (int index = 0; index < write.stored.length; index++) {
+                if (write.stored[index] == null) {
+                    write.stored[index] = values.get(valueIndex++);
+                }
+            }
+            runningWrites.remove(write);
+            completed.add(write);
+        }
+    }
+}

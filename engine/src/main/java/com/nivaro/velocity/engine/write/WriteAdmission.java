@@ -1,0 +1,106 @@
+package com.nivaro.velocity.engine.write;
+
+import com.nivaro.velocity.engine.Replica;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.request.QueueAdmission;
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.raft.RaftReplica;
+import org.jspecify.annotations.Nullable;
+
+/** Decides whether a replica takes a write, validates it, and passes it to the {@link Owner} once that is ready. */
+public final class WriteAdmission {
+    private static final long MAX_UNAPPLIED_BYTES = 16L << 20;
+    private static final String TOO_MANY_WRITES = "the partition has too many pending writes";
+
+    private final ShardContext context;
+    private final Replica replica;
+    private final RaftReplica raft;
+    private final QueueAdmission queue;
+    private final DeferredWrites deferredWrites = new DeferredWrites();
+
+    public WriteAdmission(ShardContext context, Replica replica, RaftReplica raft) {
+        this.context = context;
+        this.replica = replica;
+        this.raft = raft;
+        queue = new QueueAdmission(context.config().options().maxPendingRequests());
+    }
+
+    public void admitWrite(FrameType type, Request request, ByteReader body) {
+        if (!raft.isOwner()) {
+            request.redirect(raft.getOwnerNodeId(), raft.getEpoch());
+            return;
+        }
+        int pendingWeight = getPendingWeight();
+        String overload = queue.hasRoom(request.session(), pendingWeight) ? findStateOverload() : TOO_MANY_WRITES;
+        if (overload != null) {
+            request.refuse(ErrorCode.OVERLOADED, overload);
+            return;
+        }
+        Request admitted = queue.admitRequest(request, PendingWrite.computeWeight(body.getRemaining()), pendingWeight);
+        Owner owner = replica.getOwner();
+        if (owner == null || owner.isChangingSchema() || !deferredWrites.isEmpty()) {
+            deferredWrites.addWrite(type, admitted, body);
+        } else {
+            prepareWrite(owner, type, admitted, body);
+        }
+    }
+
+    public void resumeDeferredWrites(Owner owner) {
+        if (!deferredWrites.isEmpty() && !owner.isChangingSchema()) {
+            deferredWrites.drainWrites(
+                    write -> prepareWrite(owner, write.type(), write.request(), new ByteReader(write.body())));
+        }
+    }
+
+    public void redirectDeferredWrites(int ownerNodeId, long epoch) {
+        deferredWrites.drainWrites(write -> write.request().redirect(ownerNodeId, epoch));
+    }
+
+    /** Returns why the owner refuses clients' writes, or null if it does not. */
+    public @Nullable String findWriteOverload() {
+        return getPendingWeight() >= context.config().options().maxPendingRequests()
+                ? TOO_MANY_WRITES
+                : findStateOverload();
+    }
+
+    /** Returns why the owner refuses deltas too, or null if it does not. */
+    public @Nullable String findLogOverload() {
+        if (replica.getOwner() != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+            return "replication is behind";
+        }
+        return replica.getCheckpointer().isBehind()
+                ? "checkpoints are behind"
+                : context.host().getResourceShortage();
+    }
+
+    private @Nullable String findStateOverload() {
+        if (replica.getState().getOutboxBytes() > context.config().options().maxOutboxBytes()) {
+            return "too many secondary-key updates wait for an unavailable partition";
+        }
+        return findLogOverload();
+    }
+
+    private int getPendingWeight() {
+        Owner owner = replica.getOwner();
+        return deferredWrites.getWeight() + (owner == null ? 0 : owner.getPendingWeight());
+    }
+
+    private void prepareWrite(Owner owner, FrameType type, Request request, ByteReader body) {
+        PartitionState state = replica.getState();
+        int bodyBytes = body.getRemaining();
+        try {
+            owner.addWrite(
+                    new PendingWrite(request, state.prepareWrite(type, body), bodyBytes, type == FrameType.DECIDE));
+        } catch (VelocityException refusal) {
+            request.refuse(context.schemas().translateRefusal(state, refusal));
+        } catch (MalformedDataException exception) {
+            request.refuseMalformed(exception);
+        }
+    }
+}

@@ -1,0 +1,204 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.expression.MemberValues;
+import com.nivaro.velocity.processor.expression.MemberValues.Presence;
+import com.nivaro.velocity.processor.schema.AggregateDefinition;
+import com.nivaro.velocity.processor.schema.AggregateFunction;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.window.TableClock;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Derives the values of a key's aggregates from the results that a {@link ColumnStore} has loaded. */
+public final class AggregateResults {
+    /** By id; null for one that has been dropped. */
+    private final @Nullable AggregateDefinition[] aggregates;
+
+    private final ColumnStore columns;
+    private final int[] columnByAggregate;
+
+    /** The count of an {@code avg}. */
+    private final int[] lastColumnByAggregate;
+
+    /** The coverages of the aggregate's columns that were added to a live schema. */
+    private final Coverage[][] coveragesByAggregate;
+
+    private final TableClock[][] clocksByAggregate;
+    private final KeyDefinition key;
+
+    public AggregateResults(KeyDefinition key, ColumnStore columns) {
+        this.key = key;
+        this.columns = columns;
+        int count = key.aggregateNames().size();
+        aggregates = new AggregateDefinition[count];
+        columnByAggregate = new int[count];
+        lastColumnByAggregate = new int[count];
+        coveragesByAggregate = new Coverage[count][0];
+        clocksByAggregate = new TableClock[count][0];
+        for (AggregateDefinition aggregate : key.aggregates()) {
+            int index = key.aggregateNames().indexOf(aggregate.name());
+            List<Integer> indexes = Column.listColumns(aggregate).stream()
+                    .map(columns.getColumns()::indexOf)
+                    .toList();
+            aggregates[index] = aggregate;
+            clocksByAggregate[index] = indexes.stream().map(columns::getClock).toArray(TableClock[]::new);
+            columnByAggregate[index] = indexes.getFirst();
+            lastColumnByAggregate[index] = indexes.getLast();
+            coveragesByAggregate[index] = indexes.stream()
+                    .map(columns::findCoverage)
+                    .filter(Objects::nonNull)
+                    .toArray(Coverage[]::new);
+        }
+    }
+
+    public List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
+        List<SchemaProgress.IncompleteAggregate> incomplete = new ArrayList<>();
+        for (int index = 0; index < aggregates.length; index++) {
+            if (!isComplete(index, asOf)) {
+                long completionTime = LongStream.concat(
+                                Arrays.stream(coveragesByAggregate[index]).mapToLong(Coverage::estimateCompletionTime),
+                                Arrays.stream(clocksByAggregate[index]).mapToLong(TableClock::getCompletionTime))
+                        .max()
+                        .orElseThrow();
+                incomplete.add(new SchemaProgress.IncompleteAggregate(
+                        key.name(), key.aggregateNames().get(index), completionTime));
+            }
+        }
+        return incomplete;
+    }
+
+    /** Writes the {@code aggregates} encoding. */
+    void writeValues(ByteWriter answer) {
+        answer.writeVarLong(aggregates.length);
+        for (int index = 0; index < aggregates.length; index++) {
+            AggregateDefinition aggregate = aggregates[index];
+            if (aggregate == null) {
+                AggregateValues.writeDropped(answer);
+                continue;
+            }
+            if (!isComplete(index, columns.getResultTime())) {
+                AggregateValues.writeIncompleteMark(answer);
+                if (coveragesByAggregate[index].length > 0 && !coversOneSetOfEvents(index)) {
+                    writeValueOfNoEvents(aggregate.function(), answer);
+                    continue;
+                }
+            }
+            int column = columnByAggregate[index];
+            AggregateFunction function = aggregate.function();
+            if (function == AggregateFunction.COUNT || function == AggregateFunction.SUM) {
+                AggregateValues.writeInteger(answer, columns.getLowResult(column), columns.getHighResult(column));
+            } else {
+                writeOtherValue(aggregate, index, answer);
+            }
+        }
+    }
+
+    public TimeWindow getWindow(int index) {
+        return getAggregate(index).window();
+    }
+
+    /** An expression can read all but null, incomplete values and sums beyond 64 bits. */
+    public Presence getPresence(int index) {
+        AggregateDefinition aggregate = getAggregate(index);
+        long low = columns.getLowResult(columnByAggregate[index]);
+        long high = columns.getHighResult(columnByAggregate[index]);
+        boolean hasValue = switch (aggregate.function()) {
+            case COUNT, SUM -> high == low >> 63;
+            case AVG -> columns.getLowResult(lastColumnByAggregate[index]) != 0;
+            case COUNT_DISTINCT -> true;
+            case MIN, MAX, FIRST, LAST -> high != 0;
+        };
+        if (!hasValue || !isComplete(index, columns.getResultTime())) {
+            return Presence.ABSENT;
+        }
+        boolean isCapped = aggregate.function() == AggregateFunction.COUNT_DISTINCT && low > aggregate.cap();
+        return isCapped ? Presence.LOWER_BOUND : Presence.EXACT;
+    }
+
+    /** Returns a value that is present, as {@link MemberValues#getNumber} does. */
+    public long getNumber(int index) {
+        return getAggregate(index).function() == AggregateFunction.AVG
+                ? Double.doubleToLongBits(computeAverage(index))
+                : columns.getLowResult(columnByAggregate[index]);
+    }
+
+    public ByteWriter getText(int index) {
+        return columns.getTextResult(columnByAggregate[index]);
+    }
+
+    private AggregateDefinition getAggregate(int index) {
+        return Objects.requireNonNull(aggregates[index]);
+    }
+
+    private boolean isComplete(int index, long asOf) {
+        for (TableClock clock : clocksByAggregate[index]) {
+            if (asOf < clock.getCompletionTime()) {
+                return false;
+            }
+        }
+        for (Coverage coverage : coveragesByAggregate[index]) {
+            if (!coverage.isComplete(asOf)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** The sum and the count of an {@code avg} can have been added at different times. */
+    private boolean coversOneSetOfEvents(int index) {
+        Coverage first = columns.findCoverage(columnByAggregate[index]);
+        Coverage last = columns.findCoverage(lastColumnByAggregate[index]);
+        return first != null && last != null && first.hasSameEvents(last) && !first.isDamaged() && !last.isDamaged();
+    }
+
+    private static void writeValueOfNoEvents(AggregateFunction function, ByteWriter answer) {
+        switch (function) {
+            case COUNT, SUM, COUNT_DISTINCT -> AggregateValues.writeInteger(answer, 0, 0);
+            case AVG, MIN, MAX, FIRST, LAST -> AggregateValues.writeNone(answer);
+        }
+    }
+
+    private void writeOtherValue(AggregateDefinition aggregate, int index, ByteWriter answer) {
+        int column = columnByAggregate[index];
+        long low = columns.getLowResult(column);
+        long high = columns.getHighResult(column);
+        if (aggregate.function() == AggregateFunction.AVG) {
+            writeAverage(index, answer);
+        } else if (aggregate.function() == AggregateFunction.COUNT_DISTINCT) {
+            AggregateValues.writeCount(answer, low, low > aggregate.cap());
+        } else if (high == 0) {
+            AggregateValues.writeNone(answer);
+        } else if (aggregate.getValueClass() == String.class) {
+            AggregateValues.writeText(answer, columns.getTextResult(column));
+        } else if (aggregate.getValueClass() == Boolean.class) {
+            AggregateValues.writeBoolean(answer, low != 0);
+        } else {
+            AggregateValues.writeInteger(answer, low, low >> 63);
+        }
+    }
+
+    private void writeAverage(int index, ByteWriter answer) {
+        if (columns.getLowResult(lastColumnByAggregate[index]) == 0) {
+            AggregateValues.writeNone(answer);
+        } else {
+            AggregateValues.writeDouble(answer, computeAverage(index));
+        }
+    }
+
+    private double computeAverage(int index) {
+        long low = columns.getLowResult(columnByAggregate[index]);
+        long high = columns.getHighResult(columnByAggregate[index]);
+        double sum = high == low >> 63
+                ? (double) low
+                : AggregateValues.toBigInteger(low, high).doubleValue();
+        return sum / (double) columns.getLowResult(lastColumnByAggregate[index]);
+    }
+}

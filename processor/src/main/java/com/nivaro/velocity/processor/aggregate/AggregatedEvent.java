@@ -1,0 +1,92 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.expression.Evaluator;
+import com.nivaro.velocity.processor.expression.Member;
+import com.nivaro.velocity.processor.expression.MemberValues;
+import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.schema.EventFilter;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
+
+/** A reusable view of what aggregates read of an event: its time, id, primary key and other fields. */
+public final class AggregatedEvent implements MemberValues {
+    private final int primaryKeyId;
+    private final ByteReader reader = new ByteReader();
+    private final Evaluator evaluator = new Evaluator(this);
+    private FieldValues values = new FieldValues(List.of());
+    private byte[] identityArray = {};
+    private int recordKeyOffset;
+    private int keyOffset;
+    private int keyLength;
+    private long time;
+
+    public AggregatedEvent(StreamDefinition stream) {
+        primaryKeyId = stream.getPrimaryKey().field().id();
+    }
+
+    /** {@code array} has the event's record key, which ends with {@code primaryKey}. */
+    public AggregatedEvent wrap(
+            byte[] array, int eventRecordKeyOffset, WindowOperation primaryKey, long eventTime, FieldValues fields) {
+        identityArray = array;
+        recordKeyOffset = eventRecordKeyOffset;
+        keyOffset = primaryKey.keyOffset;
+        keyLength = primaryKey.keyLength;
+        time = eventTime;
+        values = fields;
+        return this;
+    }
+
+    boolean isPresent(int fieldId) {
+        return fieldId == primaryKeyId || values.isPresent(fieldId);
+    }
+
+    /** Returns whether a string field that is present has the size of a key. */
+    boolean isValidKey(int fieldId) {
+        int byteCount = PackedText.validate(openText(fieldId));
+        return byteCount >= 1 && byteCount <= Limits.MAX_KEY_BYTES;
+    }
+
+    long getNumber(int fieldId) {
+        return values.getNumber(fieldId);
+    }
+
+    /** Writes a string field that is present in the {@code text} encoding. */
+    void writeText(int fieldId, ByteWriter writer) {
+        ByteReader text = openText(fieldId);
+        writer.writeBytes(text.getArray(), text.getOffset(), text.getRemaining());
+    }
+
+    boolean matches(EventFilter filter) {
+        return filter.matches(evaluator);
+    }
+
+    @Override
+    public Presence getPresence(Member member) {
+        return member.id() < 0 || isPresent(member.id()) ? Presence.EXACT : Presence.ABSENT;
+    }
+
+    @Override
+    public long getNumber(Member member) {
+        return member.id() == Member.EVENT_TIME ? time : getNumber(member.id());
+    }
+
+    @Override
+    public ByteReader openText(Member member) {
+        if (member.id() != Member.EVENT_ID) {
+            return openText(member.id());
+        }
+        RecordKeys.readStreamId(reader.wrap(identityArray, recordKeyOffset, keyOffset - recordKeyOffset));
+        return reader;
+    }
+
+    private ByteReader openText(int fieldId) {
+        return fieldId == primaryKeyId
+                ? reader.wrap(identityArray, keyOffset, keyLength)
+                : values.openText(fieldId, reader);
+    }
+}

@@ -1,0 +1,95 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.schema.AggregateDefinition;
+import com.nivaro.velocity.processor.schema.AggregateFunction;
+import com.nivaro.velocity.processor.schema.EventFilter;
+import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.DistinctTable;
+import com.nivaro.velocity.processor.window.ExtremumTable;
+import com.nivaro.velocity.processor.window.FirstLastTable;
+import com.nivaro.velocity.processor.window.SumTable;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stored value per key. It is identified by what it computes, not by the name or the index of an aggregate: equal
+ * aggregates share a column, also across two schemas, and {@code avg} is a sum and a count.
+ *
+ * @param field null for a count
+ */
+public record Column(
+        AggregateFunction function, @Nullable Field field, Condition condition, TimeWindow window, int cap) {
+    private static final long MAX_REPLAYED_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+    /** A filter can leave little state for many inputs, so its inputs are replayed over a shorter time. */
+    private static final long MAX_REPLAYED_MILLIS_WITH_CONDITION = TimeUnit.HOURS.toMillis(1);
+
+    /** The properties of a field that affect a column. */
+    record Field(int id, boolean isText, boolean mutable) {}
+
+    /** Selects the events that match {@code filter} and have {@code requiredField}, each unless it is null. */
+    public record Condition(
+            @Nullable EventFilter filter, @Nullable Field requiredField) {
+        public static final Condition ALWAYS = new Condition(null, null);
+
+        boolean matches(AggregatedEvent event) {
+            return (requiredField == null || event.isPresent(requiredField.id()))
+                    && (filter == null || event.matches(filter));
+        }
+
+        boolean readsMutableField() {
+            return (requiredField != null && requiredField.mutable()) || (filter != null && filter.readsMutableField());
+        }
+    }
+
+    /** Returns the sum and the count for {@code avg}, and otherwise one column. */
+    public static List<Column> listColumns(AggregateDefinition aggregate) {
+        FieldDefinition definition = aggregate.field();
+        Field field = definition == null ? null : new Field(definition.id(), definition.isText(), definition.mutable());
+        boolean skipsAbsentValue = aggregate.function() != AggregateFunction.SUM
+                && definition != null
+                && !definition.required()
+                && !definition.hasDefault();
+        Condition condition = new Condition(aggregate.filter(), skipsAbsentValue ? field : null);
+        if (aggregate.function() != AggregateFunction.AVG) {
+            return List.of(new Column(aggregate.function(), field, condition, aggregate.window(), aggregate.cap()));
+        }
+        return List.of(
+                new Column(AggregateFunction.SUM, field, condition, aggregate.window(), 0),
+                new Column(AggregateFunction.COUNT, null, condition, aggregate.window(), 0));
+    }
+
+    /** Returns whether the column is restored from its unexpired inputs alone. Any other has an {@link AggregateTable}. */
+    boolean isReplayed() {
+        long maxMillis = condition.equals(Condition.ALWAYS) ? MAX_REPLAYED_MILLIS : MAX_REPLAYED_MILLIS_WITH_CONDITION;
+        return function.isInvertible()
+                && window instanceof TimeWindow.Sliding sliding
+                && sliding.resolutionMillis() == 1
+                && sliding.lengthMillis() <= maxMillis;
+    }
+
+    public boolean isText() {
+        return field != null && field.isText();
+    }
+
+    boolean readsMutableField() {
+        return (field != null && field.mutable()) || condition.readsMutableField();
+    }
+
+    AggregateTable createTable() {
+        return switch (function) {
+            case COUNT, SUM, AVG -> new SumTable(window, field == null);
+            case MIN, MAX -> new ExtremumTable(window, function == AggregateFunction.MAX);
+            case COUNT_DISTINCT -> new DistinctTable(window, cap);
+            case FIRST, LAST -> new FirstLastTable(window, function == AggregateFunction.LAST, isText());
+        };
+    }
+
+    Field getField() {
+        return Objects.requireNonNull(field);
+    }
+}

@@ -1,0 +1,347 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.window.AggregateTable;
+import com.nivaro.velocity.processor.window.FirstLastTable;
+import com.nivaro.velocity.processor.window.TableClock;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.WindowKey;
+import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.processor.window.tree.WindowSpec;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state of the columns of one key name, as one version of the schema sees it. The {@linkplain Column#isReplayed
+ * replayed} columns that the stream began with come first, by window length, and are in a {@link WindowStore}. Each of
+ * the others has a {@link ColumnTable}. The versions share that state, so an input of an earlier one reaches the columns
+ * that remain.
+ */
+public final class ColumnStore implements AutoCloseable {
+    private final List<Column> columns;
+
+    /** The number of predecessors. */
+    private final int generation;
+
+    private final int replayedCount;
+    private final long longestReplayedMillis;
+    private final WindowStore store;
+    private final ColumnTable[] tables;
+    private final WindowKey tableKey = new WindowKey();
+
+    /** For each column, its index in the store, or an index after those of the store. */
+    private final int[] slotByColumn;
+
+    private final long[] replayedValues;
+
+    /** Two longs per slot, as in {@link AggregateTable#loadResult}. */
+    private final long[] results;
+
+    private long resultTime;
+
+    private ColumnStore(
+            List<Column> columns, int generation, int[] replayedSlots, WindowStore store, List<ColumnTable> tables) {
+        this.generation = generation;
+        this.columns = columns;
+        this.store = store;
+        this.tables = tables.toArray(ColumnTable[]::new);
+        replayedCount = replayedSlots.length;
+        longestReplayedMillis = replayedCount == 0 ? 0 : getReplayedMillis(columns.get(replayedCount - 1));
+        int slotCount = store.getColumnCount() + tables.size();
+        slotByColumn = IntStream.concat(
+                        Arrays.stream(replayedSlots), IntStream.range(store.getColumnCount(), slotCount))
+                .toArray();
+        replayedValues = new long[store.getColumnCount()];
+        results = new long[2 * slotCount];
+        BitSet liveSlots = new BitSet();
+        Arrays.stream(replayedSlots).forEach(liveSlots::set);
+        store.retainColumns(liveSlots, getTables());
+    }
+
+    public static ColumnStore createEmpty(Collection<Column> requiredColumns, long hashSeed) {
+        List<Column> columns = requiredColumns.stream()
+                .distinct()
+                .sorted(Comparator.comparingLong(ColumnStore::getReplayedMillis))
+                .toList();
+        int replayedCount = (int) columns.stream().filter(Column::isReplayed).count();
+        return new ColumnStore(
+                columns,
+                0,
+                IntStream.range(0, replayedCount).toArray(),
+                new WindowStore(groupByWindow(columns.subList(0, replayedCount)), hashSeed),
+                columns.stream()
+                        .skip(replayedCount)
+                        .map(column -> new ColumnTable(column, null))
+                        .toList());
+    }
+
+    /**
+     * Keeps the state of those of {@code requiredColumns} that exist, unless their index is among {@code rebuiltColumns}.
+     * Frees the rest, and adds a table for each column that then has none.
+     */
+    ColumnStore createSuccessor(Collection<Column> requiredColumns, List<Integer> rebuiltColumns, int sourceCount) {
+        List<Column> nextColumns = new ArrayList<>();
+        IntStream.Builder nextSlots = IntStream.builder();
+        List<ColumnTable> nextTables = new ArrayList<>();
+        for (int column = 0; column < columns.size(); column++) {
+            if (requiredColumns.contains(columns.get(column)) && !rebuiltColumns.contains(column)) {
+                nextColumns.add(columns.get(column));
+                if (column < replayedCount) {
+                    nextSlots.add(slotByColumn[column]);
+                } else {
+                    nextTables.add(tables[column - replayedCount]);
+                }
+            } else if (column >= replayedCount) {
+                tables[column - replayedCount].dropTable();
+            }
+        }
+        for (Column column : requiredColumns) {
+            if (!nextColumns.contains(column)) {
+                nextColumns.add(column);
+                nextTables.add(new ColumnTable(column, new Coverage(column.window(), sourceCount, generation)));
+            }
+        }
+        return new ColumnStore(
+                List.copyOf(nextColumns), generation + 1, nextSlots.build().toArray(), store, nextTables);
+    }
+
+    public List<Column> getColumns() {
+        return columns;
+    }
+
+    List<AggregateTable> getTables() {
+        return Arrays.stream(tables).map(column -> column.table).toList();
+    }
+
+    @Nullable
+    Coverage findCoverage(int column) {
+        return column < replayedCount ? null : tables[column - replayedCount].coverage;
+    }
+
+    /** Returns those of the columns that were added to a live schema. */
+    public List<Coverage> listCoverages() {
+        return Arrays.stream(tables)
+                .map(column -> column.coverage)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Returns the indexes of the added columns that match {@code condition}. */
+    public BitSet selectColumns(Predicate<Coverage> condition) {
+        BitSet selected = new BitSet();
+        for (int column = replayedCount; column < columns.size(); column++) {
+            Coverage coverage = findCoverage(column);
+            selected.set(column, coverage != null && condition.test(coverage));
+        }
+        return selected;
+    }
+
+    TableClock getClock(int column) {
+        return column < replayedCount
+                ? store.getClock(columns.get(column).window())
+                : tables[column - replayedCount].table.getClock();
+    }
+
+    /** Returns the time of the loaded results. */
+    long getResultTime() {
+        return resultTime;
+    }
+
+    public WindowStore getStore() {
+        return store;
+    }
+
+    /** Returns the {@code CheckpointCut#windowExpiryTime} of an input for an event at {@code time}. */
+    long getExpiryTime(long time, long logTime) {
+        return tables.length == 0 ? time + longestReplayedMillis : Math.max(time + longestReplayedMillis, logTime + 1);
+    }
+
+    /** Adds an event to a key and, if {@code loadsResults}, loads the key's results at {@code logTime}. */
+    void addEvent(WindowOperation key, byte[] array, long time, Operands event, long logTime, boolean loadsResults) {
+        for (int column = 0; column < replayedCount; column++) {
+            replayedValues[slotByColumn[column]] = event.getNumber(column);
+        }
+        addReplayedValues(key, array, time, logTime, loadsResults);
+        if (loadsResults) {
+            resultTime = logTime;
+        }
+        if (tables.length == 0) {
+            return;
+        }
+        tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
+        for (int column = replayedCount; column < columns.size(); column++) {
+            if (event.isInColumn(column)) {
+                addToTable(column, time, event, logTime);
+            }
+        }
+        if (loadsResults) {
+            loadTableResults(logTime);
+        }
+    }
+
+    /** Adds a stored event to the {@code selected} columns only, which must have tables. */
+    void backfillEvent(WindowOperation key, byte[] array, long time, Operands event, BitSet selected, long logTime) {
+        store.requireOpen();
+        tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
+        for (int column = replayedCount; column < columns.size(); column++) {
+            if (selected.get(column) && event.isInColumn(column)) {
+                addToTable(column, time, event, logTime);
+            }
+        }
+    }
+
+    /** Returns whether the two versions of an event differ in any count or sum. */
+    boolean needsCorrection(Operands before, Operands after) {
+        for (int column = 0; column < columns.size(); column++) {
+            if (isCorrected(column, before, after)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Replaces the contribution of an event to the counts and sums, except to the tables of {@code skipped} columns. */
+    void correctEvent(
+            WindowOperation key,
+            byte[] array,
+            long time,
+            Operands before,
+            Operands after,
+            BitSet skipped,
+            long logTime) {
+        // A difference can have 65 bits, so it is added in three parts of 64.
+        for (int part = 0; part < 3; part++) {
+            long allBits = 0;
+            for (int column = 0; column < replayedCount; column++) {
+                long difference = getDifferencePart(before.getNumber(column), after.getNumber(column), part);
+                replayedValues[slotByColumn[column]] = difference;
+                allBits |= difference;
+            }
+            if (allBits != 0) {
+                addReplayedValues(key, array, time, logTime, false);
+            }
+        }
+        store.requireOpen();
+        tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
+        for (int column = replayedCount; column < columns.size(); column++) {
+            if (!skipped.get(column)
+                    && !tables[column - replayedCount].isDropped()
+                    && isCorrected(column, before, after)) {
+                long high = after.getNumber(column) < before.getNumber(column) ? -1 : 0;
+                long low = after.getNumber(column) - before.getNumber(column);
+                tables[column - replayedCount].table.addNumber(tableKey, time, low, high, logTime);
+            }
+        }
+    }
+
+    /** Consumes the part of a snapshot input that follows its key. */
+    void restoreEntries(WindowOperation key, ByteReader snapshot, long logTime) {
+        int tableIndex = snapshot.readVarInt();
+        if (tableIndex >= tables.length) {
+            throw new MalformedDataException("snapshot has unknown tableIndex=%d".formatted(tableIndex));
+        }
+        store.requireOpen();
+        tableKey.wrap(key.hash, snapshot.getArray(), key.keyOffset, key.keyLength);
+        if (!tables[tableIndex].isDropped()) {
+            tables[tableIndex].table.restoreEntries(tableKey, snapshot, logTime);
+        }
+    }
+
+    void loadResults(byte[] array, int keyOffset, int keyLength, long asOf) {
+        long hash = store.hashKey(array, keyOffset, keyLength);
+        store.read(hash, array, keyOffset, keyLength, asOf, results);
+        tableKey.wrap(hash, array, keyOffset, keyLength);
+        loadTableResults(asOf);
+    }
+
+    long getLowResult(int column) {
+        return results[2 * slotByColumn[column]];
+    }
+
+    long getHighResult(int column) {
+        return results[2 * slotByColumn[column] + 1];
+    }
+
+    /** Returns the loaded {@code text} of a {@code first} or {@code last} column. */
+    ByteWriter getTextResult(int column) {
+        return ((FirstLastTable) tables[column - replayedCount].table).getResultText();
+    }
+
+    @Override
+    public void close() {
+        store.close();
+    }
+
+    private boolean isCorrected(int column, Operands before, Operands after) {
+        return columns.get(column).function().isInvertible() && before.getNumber(column) != after.getNumber(column);
+    }
+
+    private void addReplayedValues(WindowOperation key, byte[] array, long time, long logTime, boolean loadsResults) {
+        store.add(
+                key.hash,
+                array,
+                key.keyOffset,
+                key.keyLength,
+                time,
+                replayedValues,
+                logTime,
+                loadsResults ? results : null);
+    }
+
+    private void addToTable(int column, long time, Operands event, long logTime) {
+        if (tables[column - replayedCount].isDropped()) {
+            return;
+        }
+        AggregateTable table = tables[column - replayedCount].table;
+        if (columns.get(column).isText()) {
+            int offset = event.getTextOffset(column);
+            table.addText(tableKey, time, event.getTextArray(), offset, event.getTextLength(column), logTime);
+        } else {
+            long value = event.getNumber(column);
+            table.addNumber(tableKey, time, value, value >> 63, logTime);
+        }
+    }
+
+    private void loadTableResults(long asOf) {
+        resultTime = asOf;
+        for (int index = 0; index < tables.length; index++) {
+            tables[index].table.loadResult(tableKey, asOf, results, 2 * slotByColumn[replayedCount + index]);
+        }
+    }
+
+    /** The parts 0 to 2 add up to {@code after - before}, and only the first is not 0 if that fits 64 bits. */
+    private static long getDifferencePart(long before, long after, int part) {
+        long difference = after - before;
+        if ((difference < 0) == (after < before)) {
+            return part == 0 ? difference : 0;
+        }
+        return part == 0 ? after : part == 1 ? ~before : 1;
+    }
+
+    private static long getReplayedMillis(Column column) {
+        return column.isReplayed() ? ((TimeWindow.Sliding) column.window()).lengthMillis() : Long.MAX_VALUE;
+    }
+
+    private static List<WindowSpec> groupByWindow(List<Column> sortedColumns) {
+        List<WindowSpec> windows = new ArrayList<>();
+        for (Column column : sortedColumns) {
+            long windowMillis = getReplayedMillis(column);
+            boolean joinsLast = !windows.isEmpty()
+                    && windows.getLast().windowMillis() == windowMillis
+                    && windows.getLast().columnCount() < WindowSpec.MAX_COLUMN_COUNT;
+            windows.add(new WindowSpec(
+                    windowMillis, joinsLast ? windows.removeLast().columnCount() + 1 : 1));
+        }
+        return windows;
+    }
+}

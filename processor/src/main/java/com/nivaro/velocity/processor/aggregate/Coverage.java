@@ -1,0 +1,166 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.format.ScanPosition;
+import com.nivaro.velocity.processor.state.EventStatistics;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Which events a column that was added to a live schema reflects.
+ *
+ * <p>As the <em>source</em> of events, a partition feeds the column those that it stored after the change, and the
+ * earlier ones up to the position that its backfill has reached. As the <em>holder</em> of the column's values, it knows for
+ * each source the latest time of an event that is missing. The column is complete once its window excludes them all.
+ */
+public final class Coverage {
+
+    private static final long UNKNOWN_TIME = Long.MAX_VALUE;
+
+    private final TimeWindow window;
+    private final long[] missingTimeBySource;
+
+    /** By source: the end of the last batch of deltas that backfilled the column or reported progress, or 0. */
+    private final long[] backfillSequenceBySource;
+
+    private final int generation;
+    private boolean isDamaged;
+    private long missingTime = UNKNOWN_TIME;
+    private long addedOffset;
+    private long ownMissingTime;
+    private ScanPosition scanPosition = ScanPosition.START;
+    private boolean isBackfilling;
+    private long pendingEventCount;
+
+    /**
+     * @param sourceCount 1 for a primary key, and the partition count for a secondary key
+     * @param generation equal for the columns of a key that were added together
+     */
+    Coverage(TimeWindow window, int sourceCount, int generation) {
+        this.generation = generation;
+        backfillSequenceBySource = new long[sourceCount];
+        this.window = window;
+        missingTimeBySource = new long[sourceCount];
+        Arrays.fill(missingTimeBySource, UNKNOWN_TIME);
+    }
+
+    /** Records that the column was added at {@code offset}, after the events in {@code statistics}. */
+    public void recordAddition(long offset, EventStatistics statistics) {
+        addedOffset = offset;
+        ownMissingTime = statistics.getLatestTime();
+        pendingEventCount = statistics.getCount();
+    }
+
+    boolean isComplete(long asOf) {
+        return !isDamaged && isOutsideWindow(missingTime, asOf);
+    }
+
+    public boolean lacksEventsOf(int source, long asOf) {
+        return !isOutsideWindow(missingTimeBySource[source], asOf);
+    }
+
+    /** Returns whether both columns have been fed the same events, given that they have the same window. */
+    boolean hasSameEvents(Coverage other) {
+        return generation == other.generation;
+    }
+
+    /** Returns whether the column may count an event twice or lack one unnoticed; see {@code BackfillLossDetector}. */
+    public boolean isDamaged() {
+        return isDamaged;
+    }
+
+    public void markDamaged() {
+        isDamaged = true;
+    }
+
+    public long getBackfillSequence(int source) {
+        return backfillSequenceBySource[source];
+    }
+
+    public void setBackfillSequence(int source, long sequence) {
+        backfillSequenceBySource[source] = sequence;
+    }
+
+    /** Returns the log time from which the column is complete without a backfill, or {@link Long#MAX_VALUE}. */
+    long estimateCompletionTime() {
+        return isDamaged || missingTime == UNKNOWN_TIME ? Long.MAX_VALUE : window.getExpiryTime(missingTime);
+    }
+
+    /** Returns whether {@code time} is earlier than what {@code source} had reported. */
+    public boolean recordMissingTime(int source, long time) {
+        if (time >= missingTimeBySource[source]) {
+            return false;
+        }
+        missingTimeBySource[source] = time;
+        missingTime = Arrays.stream(missingTimeBySource).max().orElseThrow();
+        return true;
+    }
+
+    /** Returns the latest time of an event of this partition that the column lacks. */
+    public long getOwnMissingTime() {
+        return ownMissingTime;
+    }
+
+    /** Returns whether the column has been fed the stored event, and so must be corrected when it changes. */
+    public boolean includesEvent(byte[] recordKey, long eventOffset) {
+        return eventOffset > addedOffset || scanPosition.hasPassed(recordKey);
+    }
+
+    /** Starts a backfill, unless one has run or the window has passed this partition's missing events. */
+    public void requestBackfill(long logTime) {
+        isBackfilling = !scanPosition.isEnd() && (isBackfilling || ownMissingTime > window.getCutoff(logTime));
+    }
+
+    public boolean isBackfilling() {
+        return isBackfilling;
+    }
+
+    public ScanPosition getScanPosition() {
+        return scanPosition;
+    }
+
+    public long getAddedOffset() {
+        return addedOffset;
+    }
+
+    public long getCutoff(long logTime) {
+        return window.getCutoff(logTime);
+    }
+
+    /** Returns how many events from before the change the backfill has not passed, including deleted ones. */
+    public long getPendingEventCount() {
+        return isBackfilling ? pendingEventCount : 0;
+    }
+
+    public void advanceBackfill(ScanPosition end, long passedEventCount) {
+        scanPosition = end;
+        pendingEventCount = Math.max(0, pendingEventCount - passedEventCount);
+    }
+
+    /** The backfill has skipped the events that had left the window, and those up to {@code deletedTime}. */
+    public void completeBackfill(long logTime, long deletedTime) {
+        isBackfilling = false;
+        ownMissingTime = Math.min(ownMissingTime, Math.max(window.getCutoff(logTime), deletedTime));
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        scanPosition.write(metadata.writeVarLong(addedOffset).writeSignedVarLong(ownMissingTime));
+        metadata.writeBoolean(isBackfilling).writeVarLong(pendingEventCount);
+        Arrays.stream(missingTimeBySource).forEach(metadata::writeSignedVarLong);
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        addedOffset = metadata.readVarLong();
+        ownMissingTime = metadata.readSignedVarLong();
+        scanPosition = ScanPosition.read(metadata);
+        isBackfilling = metadata.readBoolean();
+        pendingEventCount = metadata.readVarLong();
+        Arrays.setAll(missingTimeBySource, _ -> metadata.readSignedVarLong());
+        missingTime = Arrays.stream(missingTimeBySource).max().orElseThrow();
+    }
+
+    private boolean isOutsideWindow(long time, long asOf) {
+        return time == EventStatistics.NO_TIME || time <= window.getCutoff(asOf);
+    }
+}

@@ -1,0 +1,287 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.schema.AggregateDefinition;
+import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+
+/**
+ * The aggregates of one key name in one version of the schema, and the format of its window inputs.
+ *
+ * <p>A window input has the same bytes in the outbox, in a delta batch and in a checkpoint: {@code var} length, {@code
+ * var} stream, {@code var} (layout × 8 + kind), a {@code text} for each field of the key, and the content of its kind. A
+ * layout numbers a key and its columns within the stream, so an input stays readable after the schema has changed.
+ */
+public final class KeyWindows implements AutoCloseable {
+    static final int INPUT_KIND_BITS = 3;
+
+    /** {@code var} time and the {@link Operands} of a new event. */
+    static final int KIND_EVENT = 0;
+
+    /** {@code var} time and the {@link Operands} of an event before and after an update. */
+    static final int KIND_CORRECTION = 1;
+
+    /** Only in a checkpoint: {@code var} table index and entries; see {@link WindowSnapshots}. */
+    static final int KIND_SNAPSHOT = 2;
+
+    /** The sized bit set of the only columns that take a stored event, then the content of {@link #KIND_EVENT}. */
+    static final int KIND_BACKFILL = 3;
+
+    /** The sized bit set of the columns that lack an event, then the content of {@link #KIND_CORRECTION}. */
+    static final int KIND_PARTIAL_CORRECTION = 4;
+
+    /** Only a delta, with empty key fields: {@code var} source, and a {@code signed} time for each {@link Coverage}. */
+    static final int KIND_COVERAGE = 5;
+
+    private static final BitSet NO_COLUMNS = new BitSet();
+
+    /** The highest time that a window store accepts. */
+    private static final long MAX_TIME = (1L << 47) - 1;
+
+    private final KeyDefinition key;
+    private final int layoutId;
+    private final int sourceCount;
+    private final int[] keyFieldIds;
+    private final ColumnStore columns;
+    private final AggregateResults results;
+    private final boolean readsMutableField;
+    private final Operands operands;
+    private final Operands previousOperands;
+
+    /** The bit set of the input that is being written or applied. */
+    private BitSet markedColumns = NO_COLUMNS;
+
+    public KeyWindows(KeyDefinition key, int layoutId, ColumnStore columns, int sourceCount) {
+        this.key = key;
+        this.layoutId = layoutId;
+        this.columns = columns;
+        this.sourceCount = sourceCount;
+        keyFieldIds = key.fields().stream().mapToInt(FieldDefinition::id).toArray();
+        results = new AggregateResults(key, columns);
+        readsMutableField = columns.getColumns().stream().anyMatch(Column::readsMutableField);
+        operands = new Operands(columns.getColumns());
+        previousOperands = new Operands(columns.getColumns());
+    }
+
+    public static long requireValidTime(long time) {
+        if (time < 0 || time > MAX_TIME) {
+            throw new MalformedDataException("time=%d is outside 0 to %d".formatted(time, MAX_TIME));
+        }
+        return time;
+    }
+
+    public static List<Column> listColumns(List<AggregateDefinition> aggregates) {
+        return aggregates.stream()
+                .flatMap(aggregate -> Column.listColumns(aggregate).stream())
+                .toList();
+    }
+
+    int getLayoutId() {
+        return layoutId;
+    }
+
+    public KeyDefinition getDefinition() {
+        return key;
+    }
+
+    public ColumnStore getColumns() {
+        return columns;
+    }
+
+    /** Advances past a key that has been validated before. */
+    void skipKey(ByteReader reader) {
+        for (int index = 0; index < keyFieldIds.length; index++) {
+            PackedText.skip(reader);
+        }
+    }
+
+    /** Writes the event's value of this key, or returns false if a field of the key is absent or cannot be a key. */
+    boolean tryWriteKey(AggregatedEvent event, ByteWriter writer) {
+        for (int fieldId : keyFieldIds) {
+            if (!event.isPresent(fieldId) || !(key.limitsValues() || event.isValidKey(fieldId))) {
+                return false;
+            }
+            event.writeText(fieldId, writer);
+        }
+        return true;
+    }
+
+    /** Loads the operands of a new event, and returns whether it counts in any aggregate. */
+    public boolean loadEvent(AggregatedEvent event) {
+        operands.loadEvent(event);
+        return operands.isInAnyColumn();
+    }
+
+    /** Loads the operands of an updated event, and returns whether the update changes any aggregate. */
+    boolean loadCorrection(AggregatedEvent before, AggregatedEvent after) {
+        if (!readsMutableField) {
+            return false;
+        }
+        previousOperands.loadEvent(before);
+        operands.loadEvent(after);
+        return columns.needsCorrection(previousOperands, operands);
+    }
+
+    /** Like {@link #loadEvent}, for the added columns that {@code lacksEvent} selects. */
+    boolean loadBackfill(AggregatedEvent event, Predicate<Coverage> lacksEvent) {
+        markedColumns = columns.selectColumns(lacksEvent);
+        if (markedColumns.isEmpty()) {
+            return false;
+        }
+        operands.loadEvent(event);
+        return markedColumns.stream().anyMatch(operands::isInColumn);
+    }
+
+    /** Returns the kind of input for the loaded correction of a stored event, which some added columns may lack. */
+    int selectCorrectionKind(byte[] recordKey, long eventOffset) {
+        markedColumns = columns.selectColumns(coverage -> !coverage.includesEvent(recordKey, eventOffset));
+        return markedColumns.isEmpty() ? KIND_CORRECTION : KIND_PARTIAL_CORRECTION;
+    }
+
+    /** Writes what each added column lacks of the events of partition {@code source}, which is this one. */
+    public void writeCoverageInput(int source, ByteWriter writer) {
+        int prefixOffset = beginInput(KIND_COVERAGE, writer);
+        writer.writeBytes(new byte[keyFieldIds.length]).writeVarLong(source);
+        columns.listCoverages().forEach(coverage -> writer.writeSignedVarLong(coverage.getOwnMissingTime()));
+        SizePrefix.endContent(writer, prefixOffset);
+    }
+
+    /** Starts an input, and returns the offset to pass to {@link SizePrefix#endContent}. Its key follows. */
+    int beginInput(int kind, ByteWriter writer) {
+        int prefixOffset = SizePrefix.beginContent(writer);
+        writer.writeVarLong(key.streamId()).writeVarLong((long) layoutId << INPUT_KIND_BITS | kind);
+        return prefixOffset;
+    }
+
+    /** Writes an event or a correction with the loaded operands. */
+    void writeInput(int kind, byte[] array, int keyOffset, int keyLength, long time, ByteWriter writer) {
+        int prefixOffset = beginInput(kind, writer);
+        writer.writeBytes(array, keyOffset, keyLength);
+        if (kind >= KIND_BACKFILL) {
+            writer.writeSizedBytes(markedColumns.toByteArray());
+        }
+        writer.writeVarLong(time);
+        if (isCorrection(kind)) {
+            previousOperands.write(writer);
+        }
+        operands.write(writer);
+        SizePrefix.endContent(writer, prefixOffset);
+    }
+
+    /** Adds the loaded event to a key and, if {@code loadsTotals}, loads its totals at {@code logTime}. */
+    public void addLoadedEvent(WindowOperation operation, byte[] array, long time, long logTime, boolean loadsTotals) {
+        columns.addEvent(operation, array, time, operands, logTime, loadsTotals);
+    }
+
+    /** Applies the part of an input that follows its key, and returns the input's expiry time. */
+    public long applyInput(WindowOperation operation, ByteReader content, long logTime) {
+        if (operation.inputKind == KIND_SNAPSHOT) {
+            columns.restoreEntries(operation, content, logTime);
+            return logTime;
+        }
+        if (operation.inputKind == KIND_COVERAGE) {
+            int source = readSource(content);
+            markedColumns =
+                    columns.selectColumns(coverage -> coverage.recordMissingTime(source, content.readSignedVarLong()));
+            return logTime;
+        }
+        long time = readContent(operation.inputKind, content);
+        if (operation.inputKind == KIND_EVENT) {
+            addLoadedEvent(operation, content.getArray(), time, logTime, false);
+        } else if (operation.inputKind == KIND_BACKFILL) {
+            columns.backfillEvent(operation, content.getArray(), time, operands, markedColumns, logTime);
+        } else {
+            BitSet skipped = operation.inputKind == KIND_CORRECTION ? NO_COLUMNS : markedColumns;
+            columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, skipped, logTime);
+        }
+        return columns.getExpiryTime(time, logTime);
+    }
+
+    /** Returns the columns that the input just applied has advanced, if it is a backfill or a coverage report. */
+    List<Coverage> listAdvancedCoverages() {
+        return markedColumns.stream()
+                .mapToObj(columns::findCoverage)
+                .filter(Objects::nonNull)
+                .toList();
+    }
+
+    /** Checks and consumes the key and the content of a delta from another node. */
+    void validateDelta(int kind, ByteReader delta) {
+        if (key.index() == 0 || kind == KIND_SNAPSHOT) {
+            throw new MalformedDataException("invalid delta with keyIndex=%d and kind=%d".formatted(key.index(), kind));
+        }
+        for (int index = 0; index < keyFieldIds.length; index++) {
+            int keyBytes = PackedText.validate(delta);
+            if (keyBytes > Limits.MAX_KEY_BYTES) {
+                throw new MalformedDataException("invalid delta with keyBytes=%d".formatted(keyBytes));
+            }
+        }
+        if (kind == KIND_COVERAGE) {
+            readSource(delta);
+            columns.listCoverages().forEach(_ -> delta.readSignedVarLong());
+        } else {
+            readContent(kind, delta);
+        }
+    }
+
+    public List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
+        return results.listIncompleteAggregates(asOf);
+    }
+
+    public void loadTotals(byte[] array, int keyOffset, int keyLength, long asOf) {
+        columns.loadResults(array, keyOffset, keyLength, asOf);
+    }
+
+    /** Writes the loaded totals in the {@code aggregates} encoding. */
+    public void writeTotals(ByteWriter answer) {
+        results.writeValues(answer);
+    }
+
+    /** Returns the view of the loaded totals. */
+    public AggregateResults getResults() {
+        return results;
+    }
+
+    @Override
+    public void close() {
+        columns.close();
+    }
+
+    /** Loads the operands of an event or a correction, and returns its time. */
+    private long readContent(int kind, ByteReader content) {
+        if (kind >= KIND_BACKFILL) {
+            markedColumns = BitSet.valueOf(content.readSizedBytes());
+            if (markedColumns.length() > columns.getColumns().size()) {
+                throw new MalformedDataException("window input marks unknown columns " + markedColumns);
+            }
+        }
+        long time = requireValidTime(content.readVarLong());
+        if (isCorrection(kind)) {
+            previousOperands.read(content);
+        }
+        operands.read(content);
+        return time;
+    }
+
+    private int readSource(ByteReader content) {
+        int source = content.readVarInt();
+        if (source >= sourceCount) {
+            throw new MalformedDataException("coverage input has source=%d of %d".formatted(source, sourceCount));
+        }
+        return source;
+    }
+
+    private static boolean isCorrection(int kind) {
+        return kind == KIND_CORRECTION || kind == KIND_PARTIAL_CORRECTION;
+    }
+}

@@ -1,0 +1,301 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.schema.AggregateHistory;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.state.EventStatistics;
+import com.nivaro.velocity.processor.state.StateDigest;
+import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
+public final class PartitionWindows implements AutoCloseable {
+    private final int partitionCount;
+    private final long hashSeed;
+    private final WindowInputLog inputLog;
+    private final StateDigest digest;
+    private final ByteReader content = new ByteReader();
+    private final List<EventStatistics> statisticsByStream = new ArrayList<>();
+
+    /** By stream and layout id: the latest version that has the layout. */
+    private final List<List<KeyWindows>> layoutsByStream = new ArrayList<>();
+
+    /** Those of secondary keys that the batch of deltas being applied has advanced. */
+    private final Set<Coverage> advancedCoverages = new HashSet<>();
+
+    /** By stream and key index: the id of the current layout. */
+    private final List<List<Integer>> layoutIdsByStream = new ArrayList<>();
+
+    private Schema schema;
+
+    /** Those of the current schema by stream and key index, then those of layouts that only inputs still use. */
+    private KeyWindows[] windows = {};
+
+    /** The index in {@link #windows} of each stream's primary key, then the number of current key names. */
+    private int[] firstIndexByStream = {0};
+
+    /** By stream and layout id, an index in {@link #windows}. */
+    private int[][] indexByLayout = {};
+
+    private KeyWindows[] currentWindows = {};
+    private WindowSnapshots snapshots;
+
+    public PartitionWindows(
+            Schema schema, int partitionCount, long hashSeed, WindowInputLog inputLog, StateDigest digest) {
+        this.schema = schema;
+        this.partitionCount = partitionCount;
+        this.hashSeed = hashSeed;
+        this.inputLog = inputLog;
+        this.digest = digest;
+        snapshots = new WindowSnapshots(List.of(), inputLog);
+        changeSchema(0, schema);
+    }
+
+    public Schema getSchema() {
+        return schema;
+    }
+
+    /** Moves to any later revision. It invalidates every {@link WindowOperation}. */
+    public void changeSchema(Schema next) {
+        changeSchema(schema.getRevision(), next);
+    }
+
+    private void changeSchema(long previousRevision, Schema next) {
+        for (AggregateHistory.Entry entry : next.getHistory().entries()) {
+            if (entry.revision() > previousRevision) {
+                changeColumns(next.getStreams().get(entry.streamId()).keys().get(entry.keyIndex()), entry);
+            }
+        }
+        List<KeyWindows> allWindows = new ArrayList<>();
+        int[] firstIndexes = new int[next.getStreams().size() + 1];
+        for (StreamDefinition stream : next.getStreams()) {
+            List<KeyWindows> layouts = layoutsByStream.get(stream.id());
+            for (KeyDefinition key : stream.keys()) {
+                int layoutId = layoutIdsByStream.get(stream.id()).get(key.index());
+                layouts.set(
+                        layoutId,
+                        new KeyWindows(key, layoutId, layouts.get(layoutId).getColumns(), countSources(key)));
+                allWindows.add(layouts.get(layoutId));
+            }
+            firstIndexes[stream.id() + 1] = allWindows.size();
+        }
+        schema = next;
+        firstIndexByStream = firstIndexes;
+        currentWindows = allWindows.toArray(KeyWindows[]::new);
+        snapshots = new WindowSnapshots(List.of(currentWindows), inputLog);
+        List<KeyWindows> withEarlierLayouts = Stream.concat(
+                        allWindows.stream(), layoutsByStream.stream().flatMap(List::stream))
+                .distinct()
+                .toList();
+        windows = withEarlierLayouts.toArray(KeyWindows[]::new);
+        Map<KeyWindows, Integer> indexByWindows = new HashMap<>();
+        withEarlierLayouts.forEach(layout -> indexByWindows.put(layout, indexByWindows.size()));
+        indexByLayout = layoutsByStream.stream()
+                .map(layouts -> layouts.stream()
+                        .mapToInt(layout -> Objects.requireNonNull(indexByWindows.get(layout)))
+                        .toArray())
+                .toArray(int[][]::new);
+    }
+
+    public EventStatistics getStatistics(int streamId) {
+        return statisticsByStream.get(streamId);
+    }
+
+    /** Returns the current windows of a stream, by key index. */
+    public List<KeyWindows> listWindows(int streamId) {
+        return Arrays.asList(windows).subList(firstIndexByStream[streamId], firstIndexByStream[streamId + 1]);
+    }
+
+    public List<Coverage> listCoverages(int streamId) {
+        return listWindows(streamId).stream()
+                .flatMap(key -> key.getColumns().listCoverages().stream())
+                .toList();
+    }
+
+    public List<Coverage> listCoverages() {
+        return Arrays.stream(currentWindows)
+                .flatMap(key -> key.getColumns().listCoverages().stream())
+                .toList();
+    }
+
+    public List<Coverage> listSecondaryCoverages() {
+        return Arrays.stream(currentWindows)
+                .filter(key -> key.getDefinition().index() > 0)
+                .flatMap(key -> key.getColumns().listCoverages().stream())
+                .toList();
+    }
+
+    /** Records that the deltas applied since the last call were a batch of {@code source} that ends at {@code sequence}. */
+    public void completeBatch(int source, long sequence) {
+        if (!advancedCoverages.isEmpty()) {
+            advancedCoverages.forEach(coverage -> coverage.setBackfillSequence(source, sequence));
+            advancedCoverages.clear();
+        }
+    }
+
+    public void writeCheckpoint(ByteWriter metadata) {
+        statisticsByStream.forEach(statistics -> statistics.writeCheckpoint(metadata));
+        listCoverages().forEach(coverage -> coverage.writeCheckpoint(metadata));
+    }
+
+    public void restoreCheckpoint(ByteReader metadata) {
+        statisticsByStream.forEach(statistics -> statistics.restoreCheckpoint(metadata));
+        listCoverages().forEach(coverage -> coverage.restoreCheckpoint(metadata));
+    }
+
+    public KeyWindows getWindows(int windowsIndex) {
+        return windows[windowsIndex];
+    }
+
+    public KeyWindows getWindows(int streamId, int keyIndex) {
+        return windows[getWindowsIndex(streamId, keyIndex)];
+    }
+
+    public int getWindowsIndex(int streamId, int keyIndex) {
+        return firstIndexByStream[streamId] + keyIndex;
+    }
+
+    int getKeyNameCount(int streamId) {
+        return firstIndexByStream[streamId + 1] - firstIndexByStream[streamId];
+    }
+
+    /** Reads what follows the length of a window input, up to its content, and starts to prefetch its key. */
+    public void decodeInputKey(ByteReader input, WindowOperation operation) {
+        int streamId = input.readVarInt();
+        int keyHeader = input.readVarInt();
+        operation.inputKind = getInputKind(keyHeader);
+        decodeKey(findWindowsIndex(streamId, keyHeader), input, operation);
+    }
+
+    /** Checks and consumes one window input from another node. */
+    public void validateDelta(ByteReader batch) {
+        int length = batch.readVarInt();
+        content.wrap(batch.getArray(), batch.skipBytes(length), length);
+        int streamId = content.readVarInt();
+        int keyHeader = content.readVarInt();
+        windows[findWindowsIndex(streamId, keyHeader)].validateDelta(getInputKind(keyHeader), content);
+        content.requireEnd();
+    }
+
+    /** Applies and records the window input from {@code start} to {@code end}, whose key has been decoded. */
+    public void applyInput(byte[] array, int start, int end, WindowOperation key, long logTime) {
+        recordInput(array, start, end - start, replayInput(array, end, key, logTime), logTime);
+        if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
+                && windows[key.windowsIndex].getDefinition().index() > 0) {
+            advancedCoverages.addAll(windows[key.windowsIndex].listAdvancedCoverages());
+        }
+    }
+
+    /** Applies the window input that ends at {@code end} without recording it, and returns its expiry time. */
+    public long replayInput(byte[] array, int end, WindowOperation key, long logTime) {
+        int keyEnd = key.keyOffset + key.keyLength;
+        return windows[key.windowsIndex].applyInput(key, content.wrap(array, keyEnd, end - keyEnd), logTime);
+    }
+
+    /** Reads a key into {@code operation}, and starts to prefetch it. */
+    public void decodeKey(int windowsIndex, ByteReader reader, WindowOperation operation) {
+        int keyOffset = reader.getOffset();
+        windows[windowsIndex].skipKey(reader);
+        operation.windowsIndex = windowsIndex;
+        operation.keyOffset = keyOffset;
+        operation.keyLength = reader.getOffset() - keyOffset;
+        WindowStore store = windows[windowsIndex].getColumns().getStore();
+        operation.hash = store.hashKey(reader.getArray(), keyOffset, operation.keyLength);
+        store.prefetch(operation.hash);
+    }
+
+    /** Adds an applied window input to the digest and, unless it has expired, to the next checkpoint. */
+    void recordInput(byte[] array, int offset, int length, long expiryTime, long logTime) {
+        digest.addBytes(array, offset, length);
+        if (expiryTime > logTime) {
+            inputLog.addInput(array, offset, length, expiryTime);
+        }
+    }
+
+    /** See {@link WindowSnapshots#beginCheckpoint}. */
+    public long beginCheckpoint(long logTime) {
+        return snapshots.beginCheckpoint(logTime);
+    }
+
+    public boolean sweep(long logTime) {
+        boolean isBehind = snapshots.writeSlice(logTime);
+        for (KeyWindows keyWindows : currentWindows) {
+            isBehind |= keyWindows.getColumns().getStore().sweep(logTime);
+        }
+        return isBehind;
+    }
+
+    public long getKeyCount() {
+        long keyCount = 0;
+        for (KeyWindows keyWindows : currentWindows) {
+            keyCount += keyWindows.getColumns().getStore().getKeyCount();
+        }
+        return keyCount;
+    }
+
+    @Override
+    public void close() {
+        for (KeyWindows keyWindows : currentWindows) {
+            keyWindows.close();
+        }
+    }
+
+    /** Only the columns that a stream begins with have all its events, so only those can use the shared store. */
+    private void changeColumns(KeyDefinition key, AggregateHistory.Entry entry) {
+        if (key.streamId() == layoutsByStream.size()) {
+            layoutsByStream.add(new ArrayList<>());
+            layoutIdsByStream.add(new ArrayList<>());
+            statisticsByStream.add(new EventStatistics());
+        }
+        List<KeyWindows> layouts = layoutsByStream.get(key.streamId());
+        List<Integer> layoutIds = layoutIdsByStream.get(key.streamId());
+        List<Column> required = KeyWindows.listColumns(entry.aggregates());
+        ColumnStore columns;
+        if (key.index() == layoutIds.size()) {
+            layoutIds.add(layouts.size());
+            columns = entry.isInitial()
+                    ? ColumnStore.createEmpty(required, hashSeed)
+                    : ColumnStore.createEmpty(List.of(), hashSeed)
+                            .createSuccessor(required, List.of(), countSources(key));
+        } else {
+            ColumnStore previous = layouts.get(layoutIds.get(key.index())).getColumns();
+            if (entry.rebuiltColumns().isEmpty() && Set.copyOf(required).equals(Set.copyOf(previous.getColumns()))) {
+                return;
+            }
+            layoutIds.set(key.index(), layouts.size());
+            columns = previous.createSuccessor(required, entry.rebuiltColumns(), countSources(key));
+        }
+        layouts.add(new KeyWindows(key.withAggregates(List.of()), layouts.size(), columns, countSources(key)));
+    }
+
+    private int countSources(KeyDefinition key) {
+        return key.index() == 0 ? 1 : partitionCount;
+    }
+
+    private int findWindowsIndex(int streamId, int keyHeader) {
+        int layoutId = keyHeader >>> KeyWindows.INPUT_KIND_BITS;
+        if (streamId >= indexByLayout.length
+                || layoutId >= indexByLayout[streamId].length
+                || getInputKind(keyHeader) > KeyWindows.KIND_COVERAGE) {
+            throw new MalformedDataException(
+                    "window input has unknown stream=%d or key header=%d".formatted(streamId, keyHeader));
+        }
+        return indexByLayout[streamId][layoutId];
+    }
+
+    private static int getInputKind(int keyHeader) {
+        return keyHeader & ((1 << KeyWindows.INPUT_KIND_BITS) - 1);
+    }
+}

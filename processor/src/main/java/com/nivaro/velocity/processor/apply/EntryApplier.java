@@ -1,0 +1,239 @@
+package com.nivaro.velocity.processor.apply;
+
+import com.nivaro.velocity.processor.aggregate.EventAggregator;
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.aggregate.WindowOperation;
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.request.PreparedAppend;
+import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.TimeSteps;
+import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Applies log entries and window chunks in groups of steps, so that their cache misses overlap. The first pass over a
+ * group decodes the keys and announces them for prefetching, and the second applies the steps in order. A step is a
+ * command or a single window input.
+ */
+public final class EntryApplier {
+    private static final int GROUP_SIZE = WindowStore.MAX_PREFETCH_COUNT;
+
+    private final PartitionComponents components;
+    private final PartitionWindows windows;
+    private final SchemaApplier schemas;
+    private final Step[] steps = new Step[GROUP_SIZE];
+    private final ByteReader entry = new ByteReader();
+    private final ByteReader decoder = new ByteReader();
+    private final ByteReader command = new ByteReader();
+
+    /** The part of a guarded append's answer that follows its outcome. */
+    private final ByteWriter appendAnswer = new ByteWriter();
+
+    private EventApplier events;
+    private DecisionApplier decisions;
+    private int stepCount;
+    private long epoch;
+
+    public EntryApplier(PartitionComponents components) {
+        this.components = components;
+        windows = components.windows();
+        schemas = new SchemaApplier(components);
+        events = new EventApplier(components.getSchema(), components);
+        decisions = new DecisionApplier(components.getSchema(), components, events);
+        Arrays.setAll(steps, index -> new Step());
+    }
+
+    public void applyEntry(long entryEpoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
+        epoch = entryEpoch;
+        entry.wrap(payload, offset, payload.length - offset);
+        components.progress().advanceLogTime(entry.readLong());
+        while (entry.hasRemaining()) {
+            CommandType type = CommandType.read(entry);
+            int length = entry.readVarInt();
+            int start = entry.skipBytes(length);
+            if (type == CommandType.DELIVER) {
+                components.inbox().acceptBatch(decoder.wrap(payload, start, length));
+                while (decoder.hasRemaining()) {
+                    decodeInput(decoder, addStep(payload, sink));
+                }
+            } else if (type == CommandType.SKIP_DELTAS) {
+                components.inbox().applySkipCommand(decoder.wrap(payload, start, length));
+            }
+            Step step = addStep(payload, sink);
+            step.type = type;
+            step.start = start;
+            step.end = start + length;
+            if (type == CommandType.APPEND) {
+                int streamId = RecordKeys.readStreamId(decoder.wrap(payload, start, length));
+                PackedText.skip(decoder);
+                windows.decodeKey(windows.getWindowsIndex(streamId, 0), decoder, step.key);
+            } else if (type == CommandType.SCHEMA) {
+                // The keys of later steps must be decoded with the new version.
+                applySteps(payload, sink);
+            }
+        }
+        applySteps(payload, sink);
+    }
+
+    /** Adds the inputs of a checkpoint, which are already part of the digest and of a stored chunk. */
+    public void replayInputs(ByteReader inputs) {
+        while (inputs.hasRemaining()) {
+            while (stepCount < GROUP_SIZE && inputs.hasRemaining()) {
+                decodeInput(inputs, steps[stepCount++]);
+            }
+            for (int index = 0; index < stepCount; index++) {
+                windows.replayInput(
+                        inputs.getArray(),
+                        steps[index].end,
+                        steps[index].key,
+                        components.progress().getLogTime());
+            }
+            stepCount = 0;
+        }
+    }
+
+    private Step addStep(byte[] payload, @Nullable AnswerSink sink) {
+        if (stepCount == GROUP_SIZE) {
+            applySteps(payload, sink);
+        }
+        return steps[stepCount++];
+    }
+
+    private void decodeInput(ByteReader inputs, Step step) {
+        step.type = null;
+        step.start = inputs.getOffset();
+        int length = inputs.readVarInt();
+        step.end = inputs.getOffset() + length;
+        windows.decodeInputKey(inputs, step.key);
+        inputs.skipBytes(step.end - inputs.getOffset());
+    }
+
+    private void applySteps(byte[] payload, @Nullable AnswerSink sink) {
+        for (int index = 0; index < stepCount; index++) {
+            Step step = steps[index];
+            CommandType type = step.type;
+            if (type == null) {
+                windows.applyInput(
+                        payload,
+                        step.start,
+                        step.end,
+                        step.key,
+                        components.progress().getLogTime());
+                continue;
+            }
+            components.progress().advancePosition(epoch);
+            if (type == CommandType.APPEND) {
+                events.applyAppend(payload, step.start, step.end, step.key, sink);
+            } else {
+                command.wrap(payload, step.start, step.end - step.start);
+                byte[] outcome = applyCommand(type, sink != null);
+                if (sink != null) {
+                    answerCommand(type, outcome, sink);
+                }
+            }
+        }
+        stepCount = 0;
+    }
+
+    /** Returns the outcome record if the command is a decision. */
+    private byte @Nullable [] applyCommand(CommandType type, boolean isAnswered) {
+        switch (type) {
+            case BIND, RECORD_CONFLICT ->
+                components.records().putRecord(command.readSizedBytes(), command.readBytes(command.getRemaining()));
+            case DECIDE, LEGACY_DECIDE -> {
+                return decisions.applyDecision(command, type == CommandType.LEGACY_DECIDE);
+            }
+            case GUARDED_APPEND, LEGACY_GUARDED_APPEND -> {
+                appendAnswer.clear();
+                return decisions.applyGuardedAppend(
+                        command, type == CommandType.LEGACY_GUARDED_APPEND, isAnswered ? appendAnswer : null);
+            }
+            case GUARDED_DUPLICATE -> {
+                return command.readSizedBytes();
+            }
+            case REPLAY_OUTCOME -> {
+                return command.readBytes(command.getRemaining());
+            }
+            case TRIM -> components.outbox().applyTrimCommand(command);
+            case DIGEST ->
+                components.digest().applyCommand(command, components.progress().getOffset());
+            case SCHEMA -> {
+                schemas.applySchema(command);
+                events = new EventApplier(components.getSchema(), components);
+                decisions = new DecisionApplier(components.getSchema(), components, events);
+            }
+            case BACKFILL -> schemas.applyBackfill(command, new EventAggregator(components.getSchema(), components));
+            case TIME_STEP -> new TimeSteps(components).applyCommand(command);
+            case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
+            case FORK -> components.lineage().applyFork(command, components.feed());
+            case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
+            case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
+            case DELIVER -> components.inbox().getLossDetector().checkDelivery(command);
+            case SKIP_DELTAS ->
+                components
+                        .inbox()
+                        .getLossDetector()
+                        .checkSkip(command, components.progress().getLogTime());
+            case APPEND, DUPLICATE, REFUSE, REPEAT_BINDING, REPLAY_ANSWER, OMITTED, MARK_HISTORY -> {}
+        }
+        return null;
+    }
+
+    private void answerCommand(CommandType type, byte @Nullable [] outcome, AnswerSink sink) {
+        if (type == CommandType.REFUSE) {
+            sink.refuse(ErrorCode.fromWireCode(command.readByte()), command.readString());
+            return;
+        }
+        if (type == CommandType.RECORD_CONFLICT) {
+            sink.refuse(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE);
+            return;
+        }
+        if (type == CommandType.GUARDED_APPEND && outcome == null) {
+            sink.refuse(ErrorCode.INVALID_INPUT, DecisionApplier.LATE_EVENT_MESSAGE);
+            return;
+        }
+        ByteWriter answer = sink.beginAnswer();
+        if (answer == null) {
+            return;
+        }
+        if (outcome != null) {
+            boolean isReplayed = type == CommandType.REPLAY_OUTCOME || type == CommandType.GUARDED_DUPLICATE;
+            OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(isReplayed));
+        }
+        switch (type) {
+            case GUARDED_APPEND, LEGACY_GUARDED_APPEND ->
+                answer.writeBytes(appendAnswer.getArray(), 0, appendAnswer.getSize());
+            case DUPLICATE, GUARDED_DUPLICATE -> events.writeDuplicateAnswer(command, answer);
+            case REPLAY_ANSWER -> answer.writeBytes(command.getArray(), command.getOffset(), command.getRemaining());
+            case BIND, REPEAT_BINDING -> {
+                components.progress().writePosition(answer);
+                answer.writeBoolean(type == CommandType.BIND);
+            }
+            case MARK_HISTORY -> {
+                components.progress().writePosition(answer);
+                components.lineage().writeOffsets(answer);
+            }
+            case ACCEPT_RESTORE -> answer.writeVarLong(components.restoreGuard().getLostSinceMillis());
+            default -> {}
+        }
+        sink.endAnswer();
+    }
+
+    /** A range of the payload: the body of a command, or a window input if {@code type} is null. */
+    private static final class Step {
+        final WindowOperation key = new WindowOperation();
+
+        @Nullable
+        CommandType type;
+
+        int start;
+        int end;
+    }
+}

@@ -1,0 +1,127 @@
+package com.nivaro.velocity.processor.apply;
+
+import com.nivaro.velocity.processor.aggregate.Coverage;
+import com.nivaro.velocity.processor.aggregate.EventAggregator;
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.processor.format.ScanPosition;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.state.ApplyProgress;
+import com.nivaro.velocity.processor.state.EventStatistics;
+import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** Applies a new version of the schema, and the backfill of its aggregates. */
+public final class SchemaApplier {
+    private final PartitionComponents components;
+    private final PartitionWindows windows;
+    private final ApplyProgress progress;
+    private final ByteWriter input = new ByteWriter();
+
+    SchemaApplier(PartitionComponents components) {
+        this.components = components;
+        windows = components.windows();
+        progress = components.progress();
+    }
+
+    public static void writeSchemaCommand(Schema schema, ByteWriter entry) {
+        int prefixOffset = CommandType.SCHEMA.beginCommand(entry);
+        schema.getSource().withoutText().write(entry.writeVarLong(schema.getVersion()));
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    /** Applies a {@link CommandType#SCHEMA}. */
+    void applySchema(ByteReader command) {
+        long version = command.readVarLong();
+        Schema previous = windows.getSchema();
+        Schema schema = previous.resolveSuccessor(SchemaSource.read(command));
+        if (schema.getVersion() != version || schema.getRevision() <= previous.getRevision()) {
+            throw new IllegalStateException("schema version=%s with revision=%s does not follow revision=%s"
+                    .formatted(version, schema.getRevision(), previous.getRevision()));
+        }
+        List<Coverage> existing = windows.listCoverages();
+        components.changeSchema(schema);
+        for (StreamDefinition stream : schema.getStreams()) {
+            for (KeyWindows key : windows.listWindows(stream.id())) {
+                for (Coverage coverage : key.getColumns().listCoverages()) {
+                    if (!existing.contains(coverage)) {
+                        coverage.recordAddition(progress.getOffset(), windows.getStatistics(stream.id()));
+                        if (key.getDefinition().index() > 0) {
+                            components.inbox().getLossDetector().checkAddedColumn(coverage);
+                        }
+                    }
+                    if (schema.backfillsAfter(previous.getRevision())) {
+                        coverage.requestBackfill(progress.getLogTime());
+                    }
+                }
+                announceCoverage(key);
+            }
+        }
+    }
+
+    /** Applies a {@link CommandType#BACKFILL}. Each column takes only the events that it lacks, so a repeat does nothing. */
+    void applyBackfill(ByteReader command, EventAggregator aggregator) {
+        StreamDefinition stream = windows.getSchema().getStreams().get(command.readVarInt());
+        ScanPosition start = ScanPosition.read(command);
+        Predicate<Coverage> continuesHere = coverage ->
+                coverage.isBackfilling() && coverage.getScanPosition().compareTo(start) >= 0;
+        FieldValues values = new FieldValues(stream.fields());
+        long logTime = progress.getLogTime();
+        while (command.readBoolean()) {
+            byte[] recordKey = command.readSizedBytes();
+            EventRecord event = EventRecord.decode(command.readSizedBytes());
+            aggregator.backfillEvent(
+                    recordKey,
+                    event.time(),
+                    event.loadFields(values),
+                    coverage -> continuesHere.test(coverage)
+                            && !coverage.includesEvent(recordKey, event.offset())
+                            && event.time() > coverage.getCutoff(logTime));
+        }
+        ScanPosition end = ScanPosition.read(command);
+        long passedEventCount = command.readVarLong();
+        for (KeyWindows key : windows.listWindows(stream.id())) {
+            List<Coverage> advancing = key.getColumns().listCoverages().stream()
+                    .filter(continuesHere)
+                    .filter(coverage -> coverage.getScanPosition().compareTo(end) < 0)
+                    .toList();
+            advancing.forEach(coverage -> coverage.advanceBackfill(end, passedEventCount));
+            if (end.isEnd() && !advancing.isEmpty()) {
+                advancing.forEach(coverage -> coverage.completeBackfill(logTime, findDeletedTime(stream)));
+                announceCoverage(key);
+            }
+        }
+    }
+
+    /** Returns the time up to which the stream's retention may have deleted events. */
+    private long findDeletedTime(StreamDefinition stream) {
+        long horizonTime = progress.getHorizon().getTime(progress.getLogTime());
+        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), horizonTime)
+                ? horizonTime - stream.retentionMillis()
+                : EventStatistics.NO_TIME;
+    }
+
+    /**
+     * A secondary key's holders get the announcement as a delta, and so after the deltas that it describes. It is sent
+     * even if empty: a current read then waits for the new version, and cannot show a dropped aggregate that lacks events.
+     */
+    private void announceCoverage(KeyWindows key) {
+        List<Coverage> coverages = key.getColumns().listCoverages();
+        if (key.getDefinition().index() == 0) {
+            coverages.forEach(coverage -> coverage.recordMissingTime(0, coverage.getOwnMissingTime()));
+        } else {
+            input.clear();
+            key.writeCoverageInput(components.outbox().getPartition(), input);
+            components.outbox().broadcastDelta(progress.getOffset(), input);
+        }
+    }
+}

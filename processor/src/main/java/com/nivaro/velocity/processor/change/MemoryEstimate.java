@@ -1,0 +1,70 @@
+package com.nivaro.velocity.processor.change;
+
+import com.nivaro.velocity.processor.aggregate.Column;
+import com.nivaro.velocity.processor.schema.AggregateFunction;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Estimates the memory of a new column in one zone, with the sizes in {@code docs/aggregates.md}. */
+record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long keyWindowMillis) {
+    private static final int BYTES_PER_KEY = 70;
+
+    /** The expected number of running extremes among n random values is about ln n. */
+    private static final int TYPICAL_EXTREME_COUNT = 4;
+
+    /** {@code previousKey} is null for a new key name, each of whose events is assumed to have another value. */
+    static MemoryEstimate create(int streamId, @Nullable KeyDefinition previousKey, List<SchemaProgress> partitions) {
+        List<SchemaProgress.Stream> streams = partitions.stream()
+                .filter(partition -> streamId < partition.streams().size())
+                .map(partition -> partition.streams().get(streamId))
+                .toList();
+        long eventCount =
+                streams.stream().mapToLong(SchemaProgress.Stream::eventCount).sum();
+        long timeSpanMillis = streams.stream()
+                .mapToLong(SchemaProgress.Stream::timeSpanMillis)
+                .max()
+                .orElse(0);
+        if (previousKey == null || previousKey.aggregates().isEmpty()) {
+            return new MemoryEstimate(eventCount, timeSpanMillis, eventCount, Long.MAX_VALUE);
+        }
+        return new MemoryEstimate(
+                eventCount,
+                timeSpanMillis,
+                streams.stream()
+                        .flatMap(stream -> stream.keyCounts().stream()
+                                .skip(previousKey.index())
+                                .limit(1))
+                        .mapToLong(Long::longValue)
+                        .sum(),
+                previousKey.aggregates().stream()
+                        .mapToLong(aggregate -> aggregate.window().getTypicalLengthMillis())
+                        .max()
+                        .orElseThrow());
+    }
+
+    /** Assumes that the stored events are spread evenly over their time span, and that all match the condition. */
+    long estimateBytes(Column column) {
+        double spanMillis = Math.max(1, timeSpanMillis);
+        double coveredMillis = Math.min(spanMillis, (double) column.window().getTypicalLengthMillis());
+        double events = (double) eventCount * coveredMillis / spanMillis;
+        double keys = keyCount == 0
+                ? events
+                : Math.min(events, (double) keyCount * Math.max(1, coveredMillis / (double) keyWindowMillis));
+        double buckets = column.window() instanceof TimeWindow.Sliding sliding
+                ? Math.max(1, coveredMillis / (double) sliding.resolutionMillis())
+                : 1;
+        double entriesPerKey = switch (column.function()) {
+            case COUNT, SUM, AVG, FIRST -> buckets;
+            case MIN, MAX -> Math.min(buckets, TYPICAL_EXTREME_COUNT);
+            case COUNT_DISTINCT -> column.cap() + 1.0;
+            case LAST -> 1;
+        };
+        boolean isWide = column.isText()
+                || column.function() == AggregateFunction.SUM
+                || column.function() == AggregateFunction.COUNT_DISTINCT;
+        return Math.round(keys * BYTES_PER_KEY + (Math.min(events, keys * entriesPerKey) - keys) * (isWide ? 24 : 16));
+    }
+}

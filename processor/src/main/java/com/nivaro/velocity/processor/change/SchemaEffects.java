@@ -1,0 +1,241 @@
+package com.nivaro.velocity.processor.change;
+
+import com.nivaro.velocity.processor.aggregate.Column;
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.schema.AggregateDefinition;
+import com.nivaro.velocity.processor.schema.DecisionDefinition;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.VelocityException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** States what the next version of a schema does to answers, requests and stored data, and which of that is harmful. */
+public final class SchemaEffects {
+    /** One consequence of the change. {@code risk} is null unless the operator must allow it. */
+    public record Effect(String description, @Nullable SchemaRisk risk) {}
+
+    private final Schema before;
+    private final Schema after;
+    private final Set<SchemaRisk> allowedRisks;
+    private final List<SchemaProgress> partitions;
+    private final List<Effect> effects = new ArrayList<>();
+
+    /** {@code partitions} describes the stored data. If it is empty, the worst case is assumed. */
+    public SchemaEffects(Schema before, Schema after, Set<SchemaRisk> allowedRisks, List<SchemaProgress> partitions) {
+        this.before = before;
+        this.after = after;
+        this.allowedRisks = allowedRisks;
+        this.partitions = partitions;
+        if (before.isPending()) {
+            addEffect(null, "version %s, which is pending, is replaced", before.getVersion());
+        }
+        if (after.isPending() && !switchesAtOnce()) {
+            addEffect(null, "the present aggregates and decisions serve until every partition can switch");
+        }
+        for (StreamDefinition stream : before.getStreams()) {
+            StreamDefinition declared = after.getDeclaredStreams().get(stream.id());
+            declared.keys().forEach(key -> checkAddedAggregates(key, declared));
+            stream.keys().forEach(key -> checkDroppedAggregates(key, declared));
+            checkRequests(stream, declared);
+        }
+    }
+
+    /** Compares the memory of the new aggregates with what the fullest zone has left within its nodes' budgets. */
+    public void checkMemory(long requiredBytes, long freeBytes) {
+        if (requiredBytes > Math.max(0, freeBytes)) {
+            addEffect(
+                    SchemaRisk.MEMORY_SHORTAGE,
+                    "writes can be refused: the new aggregates need about %s KiB in each zone, and one has %s KiB of memory_budget left",
+                    requiredBytes >> 10,
+                    Math.max(0, freeBytes) >> 10);
+        }
+    }
+
+    public List<Effect> getEffects() {
+        return List.copyOf(effects);
+    }
+
+    /** Returns the risks that the change has in the worst case, but not with the stored data. */
+    public List<SchemaRisk> listExcludedRisks() {
+        return new SchemaEffects(before, after, allowedRisks, List.of())
+                .effects.stream()
+                        .map(Effect::risk)
+                        .filter(Objects::nonNull)
+                        .filter(risk -> effects.stream().noneMatch(effect -> effect.risk == risk))
+                        .toList();
+    }
+
+    /** Throws {@link VelocityException} if the change exceeds a limit, or has a risk that has not been allowed */
+    public void requireAllowed() {
+        after.getStreams().stream().flatMap(stream -> stream.keys().stream()).forEach(this::requireFewConditions);
+        String causes = effects.stream()
+                .filter(effect -> effect.risk != null && !allowedRisks.contains(effect.risk))
+                .map(effect -> "%s (%s allows it)"
+                        .formatted(
+                                effect.description,
+                                Objects.requireNonNull(effect.risk).getOptionName()))
+                .collect(Collectors.joining("; "));
+        if (!causes.isEmpty()) {
+            throw new VelocityException(ErrorCode.INVALID_INPUT, "the schema change is refused: " + causes);
+        }
+    }
+
+    private void checkAddedAggregates(KeyDefinition key, StreamDefinition stream) {
+        List<Column> existing = KeyWindows.listColumns(before.getHistory().listAggregates(key));
+        for (AggregateDefinition aggregate : key.aggregates()) {
+            boolean isAwaited = after.listAwaitedKeys().stream()
+                    .anyMatch(awaited -> awaited.streamId() == key.streamId()
+                            && awaited.index() == key.index()
+                            && awaited.findAggregate(aggregate.name()) != null);
+            boolean lacksEvents = !existing.containsAll(Column.listColumns(aggregate))
+                    || (isAwaited && isReportedIncomplete(key, aggregate));
+            if (lacksEvents && hasEvents(stream)) {
+                describeCompletion(qualifyName(stream, key, aggregate), aggregate, stream, isAwaited);
+            }
+        }
+    }
+
+    private void describeCompletion(
+            String name, AggregateDefinition aggregate, StreamDefinition stream, boolean isAwaited) {
+        boolean isLifetime = aggregate.window() instanceof TimeWindow.Lifetime;
+        boolean backfills = after.getSource().backfills() || (isAwaited && switchesAtOnce());
+        boolean lacksStoredEvents = exceedsRetention(aggregate, stream) && hasDeletedEvents(stream);
+        if (isLifetime && lacksStoredEvents) {
+            addEffect(SchemaRisk.INCOMPLETE_AGGREGATES, "%s can never be complete: retention has deleted events", name);
+        } else if (isLifetime && isAwaited && !backfills) {
+            addEffect(
+                    SchemaRisk.INCOMPLETE_AGGREGATES,
+                    "the version stays pending for ever without --backfill, because it waits for %s",
+                    name);
+        } else {
+            String completion = lacksStoredEvents && backfills
+                    ? "its window has passed the events that retention has deleted"
+                    : backfills
+                            ? "the backfill ends"
+                            : isLifetime ? "a backfill" : "its window has passed the stored events, or a backfill";
+            addEffect(
+                    null,
+                    isAwaited && !switchesAtOnce() ? "the switch waits for %s until %s" : "%s is incomplete until %s",
+                    name,
+                    completion);
+        }
+        if (isAwaited && switchesAtOnce()) {
+            addEffect(SchemaRisk.REFUSALS, "decisions that read %s are refused until it is complete", name);
+        }
+    }
+
+    private void checkDroppedAggregates(KeyDefinition key, StreamDefinition declared) {
+        List<Column> remaining =
+                KeyWindows.listColumns(declared.keys().get(key.index()).aggregates());
+        for (AggregateDefinition aggregate : key.aggregates()) {
+            if (!remaining.containsAll(Column.listColumns(aggregate)) && hasEvents(declared)) {
+                boolean isLoss = exceedsRetention(aggregate, declared);
+                addEffect(
+                        isLoss ? SchemaRisk.AGGREGATE_LOSS : null,
+                        isLoss
+                                ? "the values of %s are deleted, and no backfill can restore them: its window exceeds the retention"
+                                : "the values of %s are deleted, and a backfill can restore them",
+                        qualifyName(declared, key, aggregate));
+            }
+        }
+    }
+
+    private void checkRequests(StreamDefinition stream, StreamDefinition declared) {
+        for (int id = 0; id < stream.decisions().size(); id++) {
+            DecisionDefinition decision = stream.decisions().get(id);
+            if (!decision.isDropped() && declared.decisions().get(id).isDropped()) {
+                addEffect(null, "new requests for %s.%s get unknown_decision", stream.name(), decision.name());
+            }
+        }
+        if (declared.requiredDecisionId() != stream.requiredDecisionId()
+                && declared.requiredDecisionId() != StreamDefinition.NO_DECISION) {
+            addEffect(
+                    null,
+                    "appends to %s are refused unless they name the decision %s",
+                    stream.name(),
+                    declared.decisions().get(declared.requiredDecisionId()).name());
+        }
+        if (declared.retentionMillis() != stream.retentionMillis()) {
+            addEffect(
+                    null,
+                    "events of %s that are older than %s ms are deleted, and no rollback lengthens the retention again",
+                    stream.name(),
+                    declared.retentionMillis());
+        }
+    }
+
+    /** A window input has one bit per condition, and a pending version adds its conditions to those that serve. */
+    private void requireFewConditions(KeyDefinition key) {
+        long conditionCount = KeyWindows.listColumns(after.getHistory().listAggregates(key)).stream()
+                .map(Column::condition)
+                .filter(condition -> !condition.equals(Column.Condition.ALWAYS))
+                .distinct()
+                .count();
+        if (conditionCount > Long.SIZE) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "key %s would have %s old and new conditions, above the limit of %s; change fewer at a time"
+                            .formatted(key.name(), conditionCount, Long.SIZE));
+        }
+    }
+
+    private boolean switchesAtOnce() {
+        return allowedRisks.contains(SchemaRisk.REFUSALS);
+    }
+
+    private boolean hasEvents(StreamDefinition stream) {
+        return partitions.isEmpty() || streamReports(stream.id()).anyMatch(report -> report.eventCount() > 0);
+    }
+
+    private boolean hasDeletedEvents(StreamDefinition stream) {
+        return partitions.isEmpty()
+                || stream.retentionMillis()
+                        != before.getStreams().get(stream.id()).retentionMillis()
+                || partitions.stream()
+                        .anyMatch(partition -> partition.purgedStreamIds().contains(stream.id()));
+    }
+
+    private boolean isReportedIncomplete(KeyDefinition key, AggregateDefinition aggregate) {
+        String streamName = before.getStreams().get(key.streamId()).name();
+        return Stream.concat(
+                        streamReports(key.streamId()).flatMap(report -> report.incompleteAggregates().stream()),
+                        partitions.stream()
+                                .flatMap(partition -> partition.awaitedAggregates().stream())
+                                .filter(awaited -> awaited.streamName().equals(streamName))
+                                .map(SchemaProgress.AwaitedAggregate::aggregate))
+                .anyMatch(report ->
+                        report.keyName().equals(key.name()) && report.name().equals(aggregate.name()));
+    }
+
+    private Stream<SchemaProgress.Stream> streamReports(int streamId) {
+        return partitions.stream()
+                .flatMap(
+                        partition -> partition.streams().stream().skip(streamId).limit(1));
+    }
+
+    @SuppressWarnings("AnnotateFormatMethod")
+    private void addEffect(@Nullable SchemaRisk risk, String format, Object... arguments) {
+        effects.add(new Effect(format.formatted(arguments), risk));
+    }
+
+    private static boolean exceedsRetention(AggregateDefinition aggregate, StreamDefinition stream) {
+        TimeWindow window = aggregate.window();
+        long edgeMillis = window instanceof TimeWindow.Sliding sliding ? sliding.resolutionMillis() - 1 : 0;
+        return stream.hasRetention() && window.getTypicalLengthMillis() > stream.retentionMillis() - edgeMillis;
+    }
+
+    private static String qualifyName(StreamDefinition stream, KeyDefinition key, AggregateDefinition aggregate) {
+        return String.join(".", stream.name(), key.name(), aggregate.name());
+    }
+}

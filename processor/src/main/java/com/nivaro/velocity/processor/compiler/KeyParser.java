@@ -1,0 +1,86 @@
+package com.nivaro.velocity.processor.compiler;
+
+import com.nivaro.velocity.processor.schema.AggregateDefinition;
+import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Parses {@code primary_key}, {@code composite_keys} and {@code aggregates} of a stream. */
+final class KeyParser {
+    private static final int MAX_AGGREGATE_COUNT = Long.SIZE;
+    private static final int MAX_KEY_FIELD_COUNT = 4;
+    private static final byte[] EMPTY_TEXT = {0};
+
+    private KeyParser() {}
+
+    /** Returns the primary key, then the secondary keys in document order. */
+    static List<KeyDefinition> parseKeys(YamlValue stream, int streamId, List<FieldDefinition> fields) {
+        YamlValue primaryKey = stream.getMember("primary_key");
+        FieldDefinition primaryField = resolveKeyField(fields, primaryKey.getText(), primaryKey);
+        if (!primaryField.required()) {
+            throw primaryKey.createError(
+                    "field %s must not be optional or have a default".formatted(primaryField.name()));
+        }
+        Map<String, List<FieldDefinition>> compositeKeys = parseCompositeKeys(stream, fields);
+        AggregateParser aggregateParser = new AggregateParser(fields);
+        List<KeyDefinition> keys = new ArrayList<>();
+        keys.add(new KeyDefinition(streamId, 0, primaryField.name(), List.of(primaryField), List.of()));
+        for (YamlValue key : stream.getMembersOf("aggregates")) {
+            List<FieldDefinition> keyFields = compositeKeys.get(key.name());
+            if (keyFields == null) {
+                keyFields = List.of(resolveKeyField(fields, key.name(), key));
+            }
+            List<AggregateDefinition> aggregates = key.getMembers().stream()
+                    .map(aggregateParser::parseAggregate)
+                    .toList();
+            if (aggregates.isEmpty() || aggregates.size() > MAX_AGGREGATE_COUNT) {
+                throw key.createError("expected 1 to %d aggregates".formatted(MAX_AGGREGATE_COUNT));
+            }
+            if (key.name().equals(primaryField.name())) {
+                keys.set(0, new KeyDefinition(streamId, 0, key.name(), keyFields, aggregates));
+            } else {
+                keys.add(new KeyDefinition(streamId, keys.size(), key.name(), keyFields, aggregates));
+            }
+        }
+        return List.copyOf(keys);
+    }
+
+    private static Map<String, List<FieldDefinition>> parseCompositeKeys(
+            YamlValue stream, List<FieldDefinition> fields) {
+        Map<String, List<FieldDefinition>> fieldsByKeyName = new LinkedHashMap<>();
+        for (YamlValue key : stream.getMembersOf("composite_keys")) {
+            if (fields.stream().anyMatch(field -> field.name().equals(key.name()))) {
+                throw key.createError("the name is already that of a field");
+            }
+            if (stream.getMembersOf("aggregates").stream()
+                    .noneMatch(member -> member.name().equals(key.name()))) {
+                throw key.createError("the key is not listed under aggregates");
+            }
+            List<FieldDefinition> keyFields = stream.getMember("composite_keys").getElementsOf(key.name()).stream()
+                    .map(element -> resolveKeyField(fields, element.getText(), element))
+                    .toList();
+            if (keyFields.size() < 2
+                    || keyFields.size() > MAX_KEY_FIELD_COUNT
+                    || keyFields.stream().distinct().count() < keyFields.size()) {
+                throw key.createError("expected 2 to %d different fields".formatted(MAX_KEY_FIELD_COUNT));
+            }
+            fieldsByKeyName.put(key.name(), keyFields);
+        }
+        return fieldsByKeyName;
+    }
+
+    private static FieldDefinition resolveKeyField(List<FieldDefinition> fields, String name, YamlValue reference) {
+        FieldDefinition field = FieldParser.resolveField(fields, name, reference);
+        if (!field.isText() || field.mutable()) {
+            throw reference.createError("a key must be an immutable string field, which %s is not".formatted(name));
+        }
+        if (Arrays.equals(field.defaultText(), EMPTY_TEXT)) {
+            throw reference.createError("the default of a key must not be empty");
+        }
+        return field;
+    }
+}

@@ -1,0 +1,77 @@
+package com.nivaro.velocity.processor.compiler;
+
+import com.nivaro.velocity.processor.expression.Member;
+import com.nivaro.velocity.processor.expression.Member.Variable;
+import com.nivaro.velocity.processor.expression.ValueType;
+import com.nivaro.velocity.processor.schema.AggregateDefinition;
+import com.nivaro.velocity.processor.schema.DecisionTarget;
+import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.schema.KeyDefinition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Lists what the expressions of a filter or a decision can read. */
+public final class Members {
+    private static final List<Member> EVENT_IDENTITY = List.of(
+            new Member(Variable.EVENT, "id", Member.EVENT_ID, ValueType.STRING, false),
+            new Member(Variable.EVENT, "time", Member.EVENT_TIME, ValueType.INT, false));
+
+    private Members() {}
+
+    static boolean isReservedName(String fieldName) {
+        return EVENT_IDENTITY.stream().anyMatch(member -> member.name().equals(fieldName));
+    }
+
+    public static List<Member> listEventMembers(List<FieldDefinition> fields) {
+        List<Member> members = new ArrayList<>(EVENT_IDENTITY);
+        addFields(Variable.EVENT, fields, members);
+        return members;
+    }
+
+    public static List<Member> listDecisionMembers(
+            DecisionTarget target,
+            List<FieldDefinition> parameters,
+            List<FieldDefinition> fields,
+            List<FieldDefinition> stateFields,
+            KeyDefinition primaryKey) {
+        List<Member> members = new ArrayList<>(target == DecisionTarget.KEY ? List.of() : listEventMembers(fields));
+        members.add(Member.NOW);
+        addFields(Variable.PARAMS, parameters, members);
+        addFields(Variable.STATE, stateFields, members);
+        for (AggregateDefinition aggregate : primaryKey.aggregates()) {
+            ValueType type = getValueType(aggregate);
+            FieldDefinition field = aggregate.field();
+            members.add(new Member(
+                    Variable.AGGREGATES,
+                    aggregate.name(),
+                    primaryKey.aggregateNames().indexOf(aggregate.name()),
+                    type,
+                    type == ValueType.STRING && field != null && field.sensitive()));
+        }
+        return members;
+    }
+
+    public static ValueType getValueType(FieldDefinition field) {
+        return switch (field.type()) {
+            case STRING -> ValueType.STRING;
+            case BOOL -> ValueType.BOOL;
+            case INT, TIMESTAMP -> ValueType.INT;
+        };
+    }
+
+    private static ValueType getValueType(AggregateDefinition aggregate) {
+        FieldDefinition field = aggregate.field();
+        return switch (aggregate.function()) {
+            case COUNT, SUM, MIN, MAX, COUNT_DISTINCT -> ValueType.INT;
+            case AVG -> ValueType.DOUBLE;
+            case FIRST, LAST -> getValueType(Objects.requireNonNull(field));
+        };
+    }
+
+    private static void addFields(Variable variable, List<FieldDefinition> fields, List<Member> members) {
+        for (FieldDefinition field : fields) {
+            members.add(new Member(variable, field.name(), field.id(), getValueType(field), field.sensitive()));
+        }
+    }
+}

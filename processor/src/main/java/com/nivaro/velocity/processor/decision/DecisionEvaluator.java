@@ -1,0 +1,189 @@
+package com.nivaro.velocity.processor.decision;
+
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.expression.Evaluator;
+import com.nivaro.velocity.processor.expression.Expression;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.processor.format.KeyStateRecord;
+import com.nivaro.velocity.processor.schema.DecisionDefinition;
+import com.nivaro.velocity.processor.schema.DecisionTarget;
+import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Evaluates the decisions of one stream. It changes no state and does not throw. An approval that updates nothing
+ * allocates nothing.
+ */
+public final class DecisionEvaluator {
+    /**
+     * The result of a decision.
+     *
+     * @param reason empty if the decision is approved
+     * @param updatedEvent null unless the decision sets a mutable field
+     * @param updatedState the value of the key state's record; null unless the decision sets a state field
+     */
+    public record Verdict(String reason, @Nullable EventRecord updatedEvent, byte @Nullable [] updatedState) {
+        private static final Verdict APPROVED = new Verdict("", null, null);
+
+        public static Verdict decline(String reason) {
+            return new Verdict(reason, null, null);
+        }
+
+        public boolean isApproved() {
+            return reason.isEmpty();
+        }
+    }
+
+    /** Ends an evaluation with one of the fixed reasons. It has no stack trace, since any request can cause it. */
+    private static final class EvaluationException extends Exception {
+        private static final long serialVersionUID = 1;
+
+        private final String reason;
+
+        EvaluationException(String reason) {
+            super(reason, null, false, false);
+            this.reason = reason;
+        }
+    }
+
+    private final StreamDefinition stream;
+    private final DecisionValues values;
+    private final Evaluator evaluator;
+    private final ByteWriter updatedFields = new ByteWriter();
+    private boolean isLegacy;
+    private boolean isEventTooLate;
+
+    public DecisionEvaluator(StreamDefinition stream) {
+        this.stream = stream;
+        values = new DecisionValues(stream);
+        evaluator = new Evaluator(values);
+    }
+
+    /**
+     * Leaves the totals of the key loaded in {@code primary}.
+     *
+     * @param event null for a decision on a key
+     * @param state the value of the key state's record
+     * @param isLegacyCommand whether release 0.1.0 logged the decision, which then gets the result that it had there
+     */
+    public Verdict evaluateDecision(
+            DecisionBody body,
+            @Nullable EventRecord event,
+            byte[] state,
+            KeyWindows primary,
+            long logTime,
+            boolean isLegacyCommand) {
+        DecisionDefinition decision = stream.decisions().get(body.decisionId());
+        isLegacy = isLegacyCommand;
+        isEventTooLate = false;
+        values.loadRequest(body, event, state);
+        values.loadAggregates(primary, logTime, decision.target() == DecisionTarget.APPEND && !isLegacy);
+        Verdict verdict = computeVerdict(decision, event);
+        values.restoreTotals();
+        return verdict;
+    }
+
+    /**
+     * Returns whether the last verdict is void, because it depends on an aggregate whose window no longer covers the
+     * time of the guarded event.
+     */
+    public boolean isEventTooLate() {
+        return isEventTooLate;
+    }
+
+    private Verdict computeVerdict(DecisionDefinition decision, @Nullable EventRecord event) {
+        try {
+            List<DecisionDefinition.Requirement> requirements = decision.requirements();
+            for (int index = 0; index < requirements.size(); index++) {
+                if (evaluateExpression(requirements.get(index).condition()) == 0) {
+                    return createDecline(requirements.get(index).reason(), decision, event);
+                }
+            }
+            return decision.eventUpdates().isEmpty() && decision.stateUpdates().isEmpty()
+                    ? Verdict.APPROVED
+                    : new Verdict(
+                            "", updateEvent(event, decision.eventUpdates()), updateState(decision.stateUpdates()));
+        } catch (EvaluationException exception) {
+            return createDecline(exception.reason, decision, event);
+        }
+    }
+
+    /** An event that {@code on_decline} fails to mark would look approved, so it is rejected instead. */
+    private Verdict createDecline(String reason, DecisionDefinition decision, @Nullable EventRecord event) {
+        try {
+            return new Verdict(reason, updateEvent(event, decision.declineUpdates()), null);
+        } catch (EvaluationException _) {
+            return Verdict.decline(reason);
+        }
+    }
+
+    private @Nullable EventRecord updateEvent(@Nullable EventRecord event, Map<Integer, Expression> updates)
+            throws EvaluationException {
+        return event == null || updates.isEmpty()
+                ? null
+                : event.withMutableFields(encodeUpdatedFields(stream.fields(), values.getEvent(), updates));
+    }
+
+    private byte @Nullable [] updateState(Map<Integer, Expression> updates) throws EvaluationException {
+        return updates.isEmpty()
+                ? null
+                : KeyStateRecord.encodeValue(encodeUpdatedFields(stream.stateFields(), values.getState(), updates));
+    }
+
+    /** Encodes the mutable fields that this or an earlier decision has set. The others keep following their defaults. */
+    private byte[] encodeUpdatedFields(
+            List<FieldDefinition> fields, FieldValues previous, Map<Integer, Expression> updates)
+            throws EvaluationException {
+        updatedFields.clear();
+        for (FieldDefinition field : fields) {
+            Expression update = updates.get(field.id());
+            if (update != null) {
+                if (!tryWriteField(field, evaluateExpression(update))) {
+                    throw new EvaluationException(DecisionDefinition.UPDATE_OUT_OF_RANGE);
+                }
+            } else if (field.mutable() && previous.isStored(field.id())) {
+                previous.writeField(field, updatedFields);
+            }
+        }
+        if (updatedFields.getSize() > Limits.MAX_EVENT_BYTES) {
+            throw new EvaluationException(DecisionDefinition.UPDATE_OUT_OF_RANGE);
+        }
+        return updatedFields.toByteArray();
+    }
+
+    private long evaluateExpression(Expression expression) throws EvaluationException {
+        if (evaluator.exceedsCostLimit(expression)) {
+            throw new EvaluationException(DecisionDefinition.COST_LIMIT_EXCEEDED);
+        }
+        long result = evaluator.evaluateExpression(expression, isLegacy);
+        if (evaluator.hasFailed()) {
+            isEventTooLate |= evaluator.hasReadExpiredMember();
+            throw new EvaluationException(DecisionDefinition.EXPRESSION_ERROR);
+        }
+        return result;
+    }
+
+    /** Returns whether {@code result}, the last one of the evaluator, is valid for {@code field}. */
+    private boolean tryWriteField(FieldDefinition field, long result) {
+        FieldValues.writeHeader(field, updatedFields);
+        if (!field.isText()) {
+            updatedFields.writeSignedVarLong(result);
+            return field.isInRange(result);
+        }
+        try {
+            PackedText.write(updatedFields, evaluator.createString(result));
+            return true;
+        } catch (VelocityException exception) {
+            return false;
+        }
+    }
+}

@@ -1,0 +1,5 @@
+/** The replicated queues of secondary-key updates between partitions. */
+@NullMarked
+package com.nivaro.velocity.processor.delta;
+
+import org.jspecify.annotations.NullMarked;

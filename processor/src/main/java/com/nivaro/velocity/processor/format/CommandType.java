@@ -1,0 +1,128 @@
+package com.nivaro.velocity.processor.format;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commands of a log entry. A command is a {@code u8} code, a {@code var} length and a body, in the encodings of
+ * {@code docs/protocol.md}. Codes and bodies are stored in the log: to change a body, add a type.
+ */
+public enum CommandType {
+    /** A new event: its record key, {@code u8} flags as requested, {@code var} time if flagged, {@code fields} as sent. */
+    APPEND(1),
+    /** A repeated event: {@code var} stream, {@code text} primary key, the original {@code position}. */
+    DUPLICATE(2),
+    /** A request without effect: {@code u8} error code, {@code string} message. */
+    REFUSE(3),
+    /** A new binding: {@code var} key length, the record's key, the record's value. */
+    BIND(4),
+    /** A repeated binding. The body is empty. */
+    REPEAT_BINDING(5),
+    /** A repeated decision: the value of its outcome record. */
+    REPLAY_OUTCOME(7),
+    /** A batch of deltas from a source partition; see {@code DeltaBatch}. */
+    DELIVER(8),
+    /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
+    TRIM(9),
+    /** The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. */
+    DIGEST(10),
+    /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
+    SKIP_DELTAS(11),
+    /** A repeated event with {@code exclude_current}: the whole answer; see {@code FirstAnswers}. */
+    REPLAY_ANSWER(12),
+    /** A conflicting event that raises {@link EventRecord#conflictTime}: the sized record key, the record's value. */
+    RECORD_CONFLICT(13),
+
+    /** A {@link #DECIDE} that release 0.1.0 logged. It is evaluated under the rules of that release. */
+    LEGACY_DECIDE(30),
+
+    /** The same for a {@link #GUARDED_APPEND}. */
+    LEGACY_GUARDED_APPEND(31),
+
+    /**
+     * A new decision on an event or a key: the sized decision body, a snapshot of {@code KeyStateUpdates}, then the
+     * event's record value unless there is none.
+     */
+    DECIDE(33),
+
+    /**
+     * A new event with a decision: the sized decision body, a snapshot, then the body of an {@link #APPEND}. It is
+     * refused when it is applied if the decision needs a window that no longer covers the event.
+     */
+    GUARDED_APPEND(34),
+
+    /** A repeated event with a decision: the sized outcome record, then the body of a {@link #DUPLICATE}. */
+    GUARDED_DUPLICATE(32),
+
+    /**
+     * Sets log time, alone in its entry: the {@code var} time and, if that is earlier, each table's {@code var} completion
+     * time. A later time pauses the {@code RetentionHorizon}.
+     */
+    TIME_STEP(20),
+
+    /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
+    RESTORE(40),
+
+    /** An operator's acceptance of that loss. The body is empty. */
+    ACCEPT_RESTORE(41),
+
+    /** Takes the position of a command that a restore leaves out. The body is empty. */
+    OMITTED(42),
+
+    /** The first command after accepted data loss: the new timeline's id, and the {@code var} offset that was kept. */
+    FORK(43),
+
+    /** Follows {@link #RESTORE}: the id of the backup's cluster, and the {@code var} offset before any omitted write. */
+    FORK_CLUSTER(44),
+
+    /** Answers with its position and the partition's timelines. The body is empty. */
+    MARK_HISTORY(45),
+    /** The next version of the schema: its {@code var} number and its source. */
+    SCHEMA(50),
+    /**
+     * Stored events for added columns: {@code var} stream, the sized key after which the range starts, for each event
+     * {@code true} and its sized key and value, {@code false}, the sized last key of the range, and the {@code var}
+     * number of events that count as progress.
+     */
+    BACKFILL(51);
+
+    private static final @Nullable CommandType[] BY_CODE = new CommandType[256];
+
+    static {
+        for (CommandType type : values()) {
+            BY_CODE[type.code] = type;
+        }
+    }
+
+    private final int code;
+
+    CommandType(int code) {
+        this.code = code;
+    }
+
+    public static CommandType read(ByteReader reader) {
+        int code = reader.readByte();
+        CommandType type = BY_CODE[code];
+        if (type == null) {
+            throw new IllegalStateException("unknown command type %d: the log is from a newer version".formatted(code));
+        }
+        return type;
+    }
+
+    public static void writeRefusal(ErrorCode code, String message, ByteWriter entry) {
+        int prefixOffset = REFUSE.beginCommand(entry);
+        entry.writeByte(code.getWireCode()).writeString(message);
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    /** Starts a command and returns the offset to pass to {@link SizePrefix#endContent}. */
+    public int beginCommand(ByteWriter entry) {
+        return SizePrefix.beginContent(entry.writeByte(code));
+    }
+
+    public void writeCommand(byte[] array, int offset, int length, ByteWriter entry) {
+        entry.writeByte(code).writeVarLong(length).writeBytes(array, offset, length);
+    }
+}

@@ -1,0 +1,134 @@
+package com.nivaro.velocity.processor.format;
+
+import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.Hashes;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A validated decision body of {@code docs/protocol.md}, which fills {@code array}, and the offsets of its parts. The
+ * idempotency key is empty if the decision guards an append.
+ */
+public record DecisionBody(
+        byte[] array,
+        int streamId,
+        int decisionId,
+        int idempotencyKeyOffset,
+        int keyOffset,
+        int keyLength,
+        int eventIdOffset,
+        int parametersOffset) {
+    private static final int DECISION_ID_BYTES = 16;
+    private static final int EMPTY_TEXT = 0;
+
+    /** UTF-8 never contains this byte, so the id of a guarded append differs from that of every idempotency key. */
+    private static final int APPEND_ID_PREFIX = 0xFF;
+
+    /** Returns the body of a decision that guards the append of the event whose record key is {@code eventKey}. */
+    public static DecisionBody forAppend(byte[] eventKey, int decisionId, byte[] parameters) {
+        ByteReader identity = new ByteReader(eventKey);
+        ByteWriter body = new ByteWriter().writeVarLong(RecordKeys.readStreamId(identity));
+        int idOffset = identity.getOffset();
+        PackedText.skip(identity);
+        body.writeVarLong(decisionId).writeByte(EMPTY_TEXT);
+        body.writeBytes(eventKey, identity.getOffset(), identity.getRemaining());
+        body.writeBoolean(true).writeBytes(eventKey, idOffset, identity.getOffset() - idOffset);
+        return decode(body.writeBytes(parameters).toByteArray());
+    }
+
+    public static DecisionBody decode(byte[] array) {
+        ByteReader reader = new ByteReader(array);
+        int streamId = reader.readVarInt();
+        int decisionId = reader.readVarInt();
+        int idempotencyKeyOffset = reader.getOffset();
+        PackedText.skip(reader);
+        int keyOffset = reader.getOffset();
+        PackedText.skip(reader);
+        int keyLength = reader.getOffset() - keyOffset;
+        boolean hasEvent = reader.readBoolean();
+        int eventIdOffset = reader.getOffset();
+        if (hasEvent) {
+            PackedText.skip(reader);
+        }
+        return new DecisionBody(
+                array,
+                streamId,
+                decisionId,
+                idempotencyKeyOffset,
+                keyOffset,
+                keyLength,
+                eventIdOffset,
+                reader.getOffset());
+    }
+
+    public byte[] createBindingKey() {
+        return RecordKeys.createBindingKey(array, idempotencyKeyOffset, keyOffset - idempotencyKeyOffset);
+    }
+
+    public byte[] createOutcomeKey() {
+        return RecordKeys.createOutcomeKey(array, idempotencyKeyOffset, keyOffset - idempotencyKeyOffset);
+    }
+
+    public byte[] createStateKey() {
+        return RecordKeys.createStateKey(streamId, array, keyOffset, keyLength);
+    }
+
+    public boolean hasEvent() {
+        return parametersOffset > eventIdOffset;
+    }
+
+    public byte[] createEventKey() {
+        ByteWriter identity = new ByteWriter()
+                .writeBytes(array, eventIdOffset, parametersOffset - eventIdOffset)
+                .writeBytes(array, keyOffset, keyLength);
+        return RecordKeys.createEventKey(streamId, identity.getArray(), 0, identity.getSize());
+    }
+
+    /** Loads the parameters as sent and their defaults into {@code values}, and returns it. */
+    public FieldValues loadParameters(FieldValues values) {
+        values.loadFields(array, parametersOffset, array.length - parametersOffset);
+        return values;
+    }
+
+    /** Returns the body with the default of each parameter that the request omits. */
+    public byte[] encodeWithDefaults(List<FieldDefinition> parameters) {
+        if (parameters.isEmpty()) {
+            return array;
+        }
+        FieldValues values = loadParameters(new FieldValues(parameters));
+        ByteWriter body = new ByteWriter().writeBytes(array, 0, parametersOffset);
+        parameters.forEach(parameter -> values.writeField(parameter, body));
+        return body.toByteArray();
+    }
+
+    /** Returns what a binding fixes: the SHA-256 of the {@code var} stream and the {@code text} primary key. */
+    public byte[] computeFingerprint() {
+        return Hashes.computeSha256(new ByteWriter()
+                .writeVarLong(streamId)
+                .writeBytes(array, keyOffset, keyLength)
+                .toByteArray());
+    }
+
+    /** Returns the decision id of a guarded append. The time tells apart events that reuse an expired id. */
+    public byte[] computeAppendDecisionId(EventRecord event) {
+        ByteWriter identity = new ByteWriter().writeByte(APPEND_ID_PREFIX).writeBytes(createEventKey());
+        if (event.hasExplicitTime()) {
+            identity.writeVarLong(event.time());
+        }
+        return Arrays.copyOf(Hashes.computeSha256(identity.toByteArray()), DECISION_ID_BYTES);
+    }
+
+    /** Returns the first 16 bytes of the SHA-256 of the idempotency key in UTF-8. */
+    public byte[] computeDecisionId() {
+        byte[] idempotencyKey = readText(idempotencyKeyOffset).getBytes(StandardCharsets.UTF_8);
+        return Arrays.copyOf(Hashes.computeSha256(idempotencyKey), DECISION_ID_BYTES);
+    }
+
+    private String readText(int offset) {
+        return PackedText.read(new ByteReader(array, offset, array.length - offset));
+    }
+}

@@ -1,0 +1,137 @@
+package com.nivaro.velocity.processor.format;
+
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value of an event's record: {@code u8} flags, {@code var} time, the {@code position} of its append, the {@code
+ * var} conflict time, the mutable {@code fields} that a decision has set, the outcome record of the decision that guarded
+ * its append, and last the {@code fields} as sent. The conflict time, the mutable fields and the outcome are present if
+ * flagged; the last two each have a {@code var} length.
+ *
+ * @param conflictTime the highest time of this event and of the requests that were refused as conflicts with it. The
+ *     record is kept until that time has expired, so such a request can never take effect.
+ */
+public record EventRecord(
+        byte[] array,
+        int flags,
+        long time,
+        long epoch,
+        long offset,
+        long conflictTime,
+        int mutableFieldsOffset,
+        int mutableFieldsLength,
+        int outcomeOffset,
+        int fieldsOffset) {
+    private static final int FLAG_EXPLICIT_TIME = 1;
+    private static final int FLAG_MUTABLE_FIELDS = 2;
+    private static final int FLAG_OUTCOME = 4;
+    private static final int FLAG_REJECTED = 8;
+    private static final int FLAG_CONFLICT_TIME = 16;
+    private static final int KNOWN_FLAGS =
+            FLAG_EXPLICIT_TIME | FLAG_MUTABLE_FIELDS | FLAG_OUTCOME | FLAG_REJECTED | FLAG_CONFLICT_TIME;
+
+    public static EventRecord decode(byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        int flags = reader.readByte();
+        if ((flags & ~KNOWN_FLAGS) != 0) {
+            throw new IllegalStateException("event record has flags=%d from a newer version".formatted(flags));
+        }
+        long time = reader.readVarLong();
+        long epoch = reader.readVarLong();
+        long offset = reader.readVarLong();
+        long conflictTime = (flags & FLAG_CONFLICT_TIME) != 0 ? reader.readVarLong() : time;
+        int mutableFieldsLength = (flags & FLAG_MUTABLE_FIELDS) != 0 ? reader.readVarInt() : 0;
+        int mutableFieldsOffset = reader.skipBytes(mutableFieldsLength);
+        int outcomeOffset = reader.skipBytes((flags & FLAG_OUTCOME) != 0 ? reader.readVarInt() : 0);
+        return new EventRecord(
+                value,
+                flags,
+                time,
+                epoch,
+                offset,
+                conflictTime,
+                mutableFieldsOffset,
+                mutableFieldsLength,
+                outcomeOffset,
+                reader.getOffset());
+    }
+
+    /** Decodes a stored value. An expired record is absent, whether or not this replica has deleted it yet. */
+    public static @Nullable EventRecord findRetained(
+            StreamDefinition stream, byte @Nullable [] value, long horizonTime) {
+        EventRecord event = value == null ? null : decode(value);
+        return event == null || stream.isExpired(event.time(), horizonTime) ? null : event;
+    }
+
+    /** Writes the part of a new record that precedes its fields. */
+    public static void writeHeader(boolean hasExplicitTime, long time, long epoch, long offset, ByteWriter value) {
+        writeHeader(hasExplicitTime ? FLAG_EXPLICIT_TIME : 0, time, epoch, offset, value);
+    }
+
+    public boolean hasExplicitTime() {
+        return (flags & FLAG_EXPLICIT_TIME) != 0;
+    }
+
+    /** Returns whether the event is stored only to deduplicate its declined append, and counts in no aggregate. */
+    public boolean isRejected() {
+        return (flags & FLAG_REJECTED) != 0;
+    }
+
+    public boolean hasFields(byte[] fields) {
+        return Arrays.equals(array, fieldsOffset, array.length, fields, 0, fields.length);
+    }
+
+    /** Returns the outcome record of the decision that guarded the append, or null if there was none. */
+    public byte @Nullable [] findOutcome() {
+        return (flags & FLAG_OUTCOME) != 0 ? Arrays.copyOfRange(array, outcomeOffset, fieldsOffset) : null;
+    }
+
+    /** Loads the defaults, the fields as sent and the mutable values into {@code values}, and returns it. */
+    public FieldValues loadFields(FieldValues values) {
+        values.loadFields(array, fieldsOffset, array.length - fieldsOffset);
+        values.overlayFields(mutableFieldsOffset, mutableFieldsLength);
+        return values;
+    }
+
+    public EventRecord withMutableFields(byte[] mutableFields) {
+        return decode(encodeValue(flags | FLAG_MUTABLE_FIELDS, conflictTime, mutableFields, findOutcome()));
+    }
+
+    /** Returns the value of this record with the outcome of its append. */
+    public byte[] encodeWithOutcome(byte[] outcome, boolean isRejected) {
+        return encodeValue(
+                flags | FLAG_OUTCOME | (isRejected ? FLAG_REJECTED : 0), conflictTime, copyMutableFields(), outcome);
+    }
+
+    public byte[] encodeWithConflictTime(long newConflictTime) {
+        return encodeValue(flags | FLAG_CONFLICT_TIME, newConflictTime, copyMutableFields(), findOutcome());
+    }
+
+    private byte[] copyMutableFields() {
+        return Arrays.copyOfRange(array, mutableFieldsOffset, mutableFieldsOffset + mutableFieldsLength);
+    }
+
+    private byte[] encodeValue(int newFlags, long newConflictTime, byte[] mutableFields, byte @Nullable [] outcome) {
+        ByteWriter value = new ByteWriter(256);
+        writeHeader(newFlags, time, epoch, offset, value);
+        if ((newFlags & FLAG_CONFLICT_TIME) != 0) {
+            value.writeVarLong(newConflictTime);
+        }
+        if ((newFlags & FLAG_MUTABLE_FIELDS) != 0) {
+            value.writeSizedBytes(mutableFields);
+        }
+        if (outcome != null) {
+            value.writeSizedBytes(outcome);
+        }
+        return value.writeBytes(array, fieldsOffset, array.length - fieldsOffset)
+                .toByteArray();
+    }
+
+    private static void writeHeader(int flags, long time, long epoch, long offset, ByteWriter value) {
+        value.writeByte(flags).writeVarLong(time).writeVarLong(epoch).writeVarLong(offset);
+    }
+}

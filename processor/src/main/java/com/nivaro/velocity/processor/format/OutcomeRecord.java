@@ -1,0 +1,94 @@
+package com.nivaro.velocity.processor.format;
+
+import com.nivaro.velocity.processor.state.ApplyProgress;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value of an outcome's record and of its feed record: {@code u8} version, then the outcome as on the wire. Its body
+ * has the parameters that were used. If the request left one to its default, the sized body as sent follows the version.
+ */
+public final class OutcomeRecord {
+    private static final int VERSION = 2;
+    private static final int VERSION_WITH_SENT_BODY = 3;
+
+    private OutcomeRecord() {}
+
+    /** {@code eventValues} and {@code stateValues} are the values after the decision; the former is null without an event. */
+    public static byte[] encodeValue(
+            ApplyProgress progress,
+            DecisionBody body,
+            byte[] usedBody,
+            String reason,
+            byte[] decisionId,
+            @Nullable FieldValues eventValues,
+            FieldValues stateValues) {
+        ByteWriter value = new ByteWriter(256);
+        if (Arrays.equals(usedBody, body.array())) {
+            value.writeByte(VERSION);
+        } else {
+            value.writeByte(VERSION_WITH_SENT_BODY).writeSizedBytes(body.array());
+        }
+        progress.writePosition(value);
+        value.writeVarLong(progress.getLogTime())
+                .writeInt(usedBody.length)
+                .writeBytes(usedBody)
+                .writeBoolean(reason.isEmpty())
+                .writeString(reason)
+                .writeBytes(decisionId);
+        writeMutableFields(eventValues, value);
+        writeMutableFields(stateValues, value);
+        return value.toByteArray();
+    }
+
+    /** Returns whether the outcome was decided for exactly the request {@code body}. */
+    public static boolean hasBody(byte[] value, DecisionBody body) {
+        return Arrays.equals(readSentBody(value), body.array());
+    }
+
+    public static long getTime(byte[] value) {
+        ByteReader reader = openValue(value);
+        Position.read(reader, 0);
+        return reader.readVarLong();
+    }
+
+    public static int getStreamId(byte[] value) {
+        return new ByteReader(readSentBody(value)).readVarInt();
+    }
+
+    public static void writeOutcome(byte[] value, ByteWriter answer) {
+        ByteReader reader = openValue(value);
+        answer.writeBytes(value, reader.getOffset(), reader.getRemaining());
+    }
+
+    private static void writeMutableFields(@Nullable FieldValues values, ByteWriter value) {
+        int prefixOffset = value.beginLengthPrefix();
+        if (values != null) {
+            values.writeMutableFields(value);
+        }
+        value.endLengthPrefix(prefixOffset);
+    }
+
+    private static byte[] readSentBody(byte[] value) {
+        if (value[0] == VERSION_WITH_SENT_BODY) {
+            return new ByteReader(value, 1, value.length - 1).readSizedBytes();
+        }
+        ByteReader reader = openValue(value);
+        Position.read(reader, 0);
+        reader.readVarLong();
+        return reader.readBytes(reader.readInt());
+    }
+
+    private static ByteReader openValue(byte[] value) {
+        ByteReader reader = new ByteReader(value);
+        if (value[0] != VERSION_WITH_SENT_BODY) {
+            return FormatVersions.readVersion(reader, VERSION, "outcome record");
+        }
+        reader.readByte();
+        reader.skipBytes(reader.readVarInt());
+        return reader;
+    }
+}

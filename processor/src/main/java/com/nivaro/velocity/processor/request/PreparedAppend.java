@@ -1,0 +1,177 @@
+package com.nivaro.velocity.processor.request;
+
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.state.FirstAnswers;
+import com.nivaro.velocity.processor.state.RetentionHorizon;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An event that becomes an append, a duplicate or a refusal. Deduplication comes before the checks of its time and of
+ * the required decision, so that the retry of a stored event succeeds.
+ *
+ * @param time the time as sent, or {@link #NO_TIME}
+ * @param excludesCurrent whether the answer has the aggregates from before the event
+ */
+public record PreparedAppend(
+        StreamDefinition stream,
+        byte[] recordKey,
+        long time,
+        byte[] fields,
+        boolean excludesCurrent,
+        RetentionHorizon horizon)
+        implements PreparedWrite {
+    // The flags of the request and of the command.
+    public static final int FLAG_HAS_TIME = 1;
+    public static final int FLAG_EXCLUDE_CURRENT = 2;
+
+    static final long NO_TIME = -1;
+    public static final String CONFLICT_MESSAGE =
+            "an event with this key and id has other fields, another time or another decision";
+
+    private static final String FUTURE_MESSAGE =
+            "time must be at most %d ms ahead of the cluster time".formatted(Limits.MAX_FUTURE_MILLIS);
+
+    @Override
+    public byte[][] getRecordKeys() {
+        return excludesCurrent ? new byte[][] {recordKey, createAnswerKey()} : new byte[][] {recordKey};
+    }
+
+    byte[] createAnswerKey() {
+        return RecordKeys.writeAnswerKey(recordKey, 0, recordKey.length, new ByteWriter(recordKey.length))
+                .toByteArray();
+    }
+
+    @Override
+    public long getRequiredTime() {
+        return time == NO_TIME ? EXACT_TIME : time - Limits.MAX_FUTURE_MILLIS;
+    }
+
+    @Override
+    public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        if (tryWriteRepetition(stored, null, timeMillis, entry)) {
+            return;
+        }
+        String violation = findViolation(StreamDefinition.NO_DECISION, timeMillis);
+        if (violation == null) {
+            int prefixOffset = CommandType.APPEND.beginCommand(entry);
+            SizePrefix.endContent(writeAppendBody(entry), prefixOffset);
+        } else {
+            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
+        }
+    }
+
+    /**
+     * Writes a duplicate or a refusal and returns true, unless the identity is free for this event.
+     *
+     * @param guard the decision that the request names, or null
+     */
+    boolean tryWriteRepetition(
+            byte[] @Nullable [] stored, @Nullable DecisionBody guard, long timeMillis, ByteWriter entry) {
+        if (stored[0] == null) {
+            return false;
+        }
+        EventRecord original = EventRecord.decode(stored[0]);
+        if (stream.isExpired(original.time(), horizon.getTime(timeMillis))) {
+            if (time > original.conflictTime()) {
+                return false;
+            }
+        } else if (repeatsRequest(original, guard)) {
+            writeDuplicate(original, stored, timeMillis, entry);
+            return true;
+        }
+        writeConflict(original, timeMillis, entry);
+        return true;
+    }
+
+    /** Returns why this event, if it is new and names {@code decisionId}, is refused; or null. */
+    @Nullable
+    String findViolation(int decisionId, long timeMillis) {
+        int requiredDecisionId = stream.requiredDecisionId();
+        if (requiredDecisionId != StreamDefinition.NO_DECISION && decisionId != requiredDecisionId) {
+            return "decision must be %s: it is the required_decision of stream %s"
+                    .formatted(stream.decisions().get(requiredDecisionId).name(), stream.name());
+        }
+        return findTimeViolation(timeMillis);
+    }
+
+    private @Nullable String findTimeViolation(long timeMillis) {
+        if (stream.isExpired(time, horizon.getTime(timeMillis))) {
+            return time == NO_TIME
+                    ? "time is required, because stream %s has a retention".formatted(stream.name())
+                    : "time must be less than the retention of %d ms behind the cluster time"
+                            .formatted(stream.retentionMillis());
+        }
+        return time > timeMillis + Limits.MAX_FUTURE_MILLIS ? FUTURE_MESSAGE : null;
+    }
+
+    ByteWriter writeAppendBody(ByteWriter entry) {
+        entry.writeBytes(recordKey)
+                .writeByte((time != NO_TIME ? FLAG_HAS_TIME : 0) | (excludesCurrent ? FLAG_EXCLUDE_CURRENT : 0));
+        if (time != NO_TIME) {
+            entry.writeVarLong(time);
+        }
+        return entry.writeBytes(fields);
+    }
+
+    private boolean repeatsRequest(EventRecord original, @Nullable DecisionBody guard) {
+        byte[] outcome = original.findOutcome();
+        return time == (original.hasExplicitTime() ? original.time() : NO_TIME)
+                && original.hasFields(fields)
+                && (outcome == null ? guard == null : guard != null && OutcomeRecord.hasBody(outcome, guard));
+    }
+
+    /**
+     * A conflict tells the caller that no attempt with this payload ever takes effect. Where events expire, the record
+     * must therefore outlive the request's time; and a request whose time has expired may have been stored earlier.
+     */
+    private void writeConflict(EventRecord original, long timeMillis, ByteWriter entry) {
+        String violation = stream.hasRetention() ? findTimeViolation(timeMillis) : null;
+        if (violation != null) {
+            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
+        } else if (stream.hasRetention() && time > original.conflictTime()) {
+            int prefixOffset = CommandType.RECORD_CONFLICT.beginCommand(entry);
+            entry.writeSizedBytes(recordKey).writeBytes(original.encodeWithConflictTime(time));
+            SizePrefix.endContent(entry, prefixOffset);
+        } else {
+            CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, CONFLICT_MESSAGE, entry);
+        }
+    }
+
+    private void writeDuplicate(EventRecord original, byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        byte[] outcome = original.findOutcome();
+        int prefixOffset;
+        if (excludesCurrent) {
+            prefixOffset = CommandType.REPLAY_ANSWER.beginCommand(entry);
+            if (outcome != null) {
+                OutcomeRecord.writeOutcome(outcome, entry.writeBoolean(true));
+            }
+            FirstAnswers.writeReplay(original, stored[1], timeMillis, entry);
+        } else if (outcome == null) {
+            prefixOffset = CommandType.DUPLICATE.beginCommand(entry);
+            writeDuplicateBody(original, entry);
+        } else {
+            prefixOffset = CommandType.GUARDED_DUPLICATE.beginCommand(entry);
+            writeDuplicateBody(original, entry.writeSizedBytes(outcome));
+        }
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    private void writeDuplicateBody(EventRecord original, ByteWriter entry) {
+        ByteReader key = new ByteReader(recordKey);
+        entry.writeVarLong(RecordKeys.readStreamId(key));
+        PackedText.skip(key);
+        entry.writeBytes(recordKey, key.getOffset(), key.getRemaining());
+        entry.writeVarLong(original.epoch()).writeVarLong(original.offset());
+    }
+}

@@ -1,0 +1,71 @@
+package com.nivaro.velocity.processor.request;
+
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.state.ApplyProgress;
+import com.nivaro.velocity.processor.state.KeyStateUpdates;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The second step of a decision on an event or a key. Its command carries the event and the key's state, so that no
+ * replica reads its disk to apply it.
+ */
+record PreparedDecision(
+        StreamDefinition stream, DecisionBody body, ApplyProgress progress, DecisionAvailability availability)
+        implements PreparedWrite {
+    @Override
+    public byte[][] getRecordKeys() {
+        List<byte[]> keys = new ArrayList<>();
+        keys.add(body.createOutcomeKey());
+        if (body.hasEvent()) {
+            keys.add(body.createEventKey());
+        }
+        if (stream.hasState()) {
+            keys.add(body.createStateKey());
+        }
+        return keys.toArray(byte[][]::new);
+    }
+
+    @Override
+    public boolean readsKeyState() {
+        return stream.hasState();
+    }
+
+    @Override
+    public long getRequiredTime() {
+        return EXACT_TIME;
+    }
+
+    @Override
+    public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        byte[] outcome = stored[0];
+        if (outcome == null) {
+            if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
+                return;
+            }
+            int prefixOffset = CommandType.DECIDE.beginCommand(entry);
+            entry.writeSizedBytes(body.array());
+            KeyStateUpdates.writeSnapshot(stream, progress, stored, entry);
+            EventRecord event = body.hasEvent()
+                    ? EventRecord.findRetained(
+                            stream, stored[1], progress.getHorizon().getTime(timeMillis))
+                    : null;
+            if (event != null) {
+                entry.writeBytes(event.array());
+            }
+            SizePrefix.endContent(entry, prefixOffset);
+        } else if (OutcomeRecord.hasBody(outcome, body)) {
+            CommandType.REPLAY_OUTCOME.writeCommand(outcome, 0, outcome.length, entry);
+        } else {
+            CommandType.writeRefusal(ErrorCode.IDENTITY_CONFLICT, PreparedBinding.CONFLICT_MESSAGE, entry);
+        }
+    }
+}

@@ -1,0 +1,53 @@
+package com.nivaro.velocity.processor.request;
+
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.state.ApplyProgress;
+import com.nivaro.velocity.processor.state.KeyStateUpdates;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** An event with a decision. The event's record holds the outcome, so its identity deduplicates both. */
+record PreparedGuardedAppend(
+        PreparedAppend append, DecisionBody body, ApplyProgress progress, DecisionAvailability availability)
+        implements PreparedWrite {
+    @Override
+    public byte[][] getRecordKeys() {
+        if (!readsKeyState()) {
+            return append.getRecordKeys();
+        }
+        return append.excludesCurrent()
+                ? new byte[][] {append.recordKey(), append.createAnswerKey(), body.createStateKey()}
+                : new byte[][] {append.recordKey(), body.createStateKey()};
+    }
+
+    @Override
+    public boolean readsKeyState() {
+        return append.stream().hasState();
+    }
+
+    @Override
+    public long getRequiredTime() {
+        return append.getRequiredTime();
+    }
+
+    @Override
+    public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
+        if (append.tryWriteRepetition(stored, body, timeMillis, entry)) {
+            return;
+        }
+        if (availability.tryWriteRefusal(append.stream(), body.decisionId(), timeMillis, entry)) {
+            return;
+        }
+        String violation = append.findViolation(body.decisionId(), timeMillis);
+        if (violation == null) {
+            int prefixOffset = CommandType.GUARDED_APPEND.beginCommand(entry);
+            KeyStateUpdates.writeSnapshot(append.stream(), progress, stored, entry.writeSizedBytes(body.array()));
+            SizePrefix.endContent(append.writeAppendBody(entry), prefixOffset);
+        } else {
+            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
+        }
+    }
+}

@@ -1,0 +1,32 @@
+package com.nivaro.velocity.processor.request;
+
+import com.nivaro.velocity.processor.delta.KeyFingerprints;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A validated read request. */
+public interface PreparedRead {
+    /** Returns the keys of the records to look up; none for a read of aggregates. */
+    byte[][] getRecordKeys();
+
+    /** Returns whether the answer starts with the {@code aggregates} encoding. */
+    default boolean hasAggregates() {
+        return false;
+    }
+
+    /** Returns whether the answer depends on deltas from other partitions. */
+    boolean isSecondaryKey();
+
+    /** Returns the {@linkplain KeyFingerprints fingerprint} of the deltas that can change the answer. */
+    default char getKeyFingerprint() {
+        return KeyFingerprints.ANY_KEY;
+    }
+
+    /**
+     * Writes the answer after its position and freshness, from the partition's current state.
+     *
+     * @param stored the current value of each record key, or null
+     * @param asOf at least the partition's log time
+     */
+    void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer);
+}

@@ -1,0 +1,38 @@
+package com.nivaro.velocity.processor.request;
+
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/** A validated write request. The owner latches and looks up its records, then logs the result as one command. */
+public interface PreparedWrite {
+    /** The {@link #getRequiredTime} of a write whose result does not depend on time. */
+    long ANY_TIME = Long.MIN_VALUE;
+
+    /** The {@link #getRequiredTime} of a write that takes its own time from the log. */
+    long EXACT_TIME = Long.MAX_VALUE;
+
+    /** Returns the lowest lower bound of the true time that suffices to log this write. */
+    default long getRequiredTime() {
+        return ANY_TIME;
+    }
+
+    /** Returns the one to three distinct keys of the records that the command reads or writes. */
+    byte[][] getRecordKeys();
+
+    /**
+     * Returns whether the last record is a key's state. It needs no latch, but its value must be the one at the
+     * partition's applied offset when {@link #writeCommand} is called.
+     */
+    default boolean readsKeyState() {
+        return false;
+    }
+
+    /**
+     * Appends exactly one command to {@code entry}.
+     *
+     * @param stored the current value of each record key, or null; no other command may change a latched record before
+     *     this one is applied
+     * @param timeMillis the cluster time, which is at most the log time of the entry
+     */
+    void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry);
+}

@@ -1,0 +1,260 @@
+package com.nivaro.velocity.processor.request;
+
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.delta.Inbox;
+import com.nivaro.velocity.processor.delta.KeyFingerprints;
+import com.nivaro.velocity.processor.format.BindingRecord;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.processor.format.KeyStateRecord;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Validates the read requests of {@code docs/protocol.md} and writes their answers, with the schema at that later time. */
+public final class ReadRequests {
+    private static final int FLAG_LIST_SOURCES = 1;
+    private static final byte[][] NO_RECORD_KEYS = {};
+
+    /** A page of the outcome feed ends with the outcome that takes it to this size. */
+    private static final int MAX_FEED_PAGE_BYTES = 1024 * 1024;
+
+    private final RequestValidator validator;
+    private final PartitionComponents components;
+
+    public ReadRequests(RequestValidator validator, PartitionComponents components) {
+        this.validator = validator;
+        this.components = components;
+    }
+
+    public PreparedRead prepareRead(FrameType type, ByteReader body) {
+        PreparedRead read = switch (type) {
+            case READ_AGGREGATES -> prepareAggregatesRead(body);
+            case READ_EVENT -> prepareEventRead(body);
+            case READ_STATE -> prepareStateRead(body);
+            case READ_BINDING -> prepareBindingRead(body);
+            case READ_OUTCOME -> prepareOutcomeRead(body);
+            case READ_OUTCOME_FEED -> prepareFeedRead(body);
+            case READ_SCHEMA_PROGRESS ->
+                new SchemaProgressRead(
+                        components.windows(), components.progress().getHorizon());
+            default -> throw new MalformedDataException("frame type %s is not a read".formatted(type));
+        };
+        body.requireEnd();
+        return read;
+    }
+
+    private PreparedRead prepareAggregatesRead(ByteReader body) {
+        StreamDefinition stream = validator.readStream(body);
+        int keyIndex = body.readVarInt();
+        if (keyIndex >= stream.keys().size()) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%d".formatted(stream.name(), keyIndex));
+        }
+        if (stream.keys().get(keyIndex).isDropped()) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_KEY_NAME,
+                    "key %s has been dropped from stream %s"
+                            .formatted(stream.keys().get(keyIndex).name(), stream.name()));
+        }
+        boolean listsSources = RequestValidator.readFlag(body, FLAG_LIST_SOURCES) && keyIndex > 0;
+        int keyOffset = validator.validateLocalKey(body, stream.keys().get(keyIndex));
+        byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
+        return new AggregatesRead(
+                components.windows(), stream.id(), keyIndex, key, listsSources ? components.inbox() : null);
+    }
+
+    private PreparedRead prepareEventRead(ByteReader body) {
+        StreamDefinition stream = validator.readStream(body);
+        return new EventRead(components, stream.id(), validator.readEventKey(body, stream));
+    }
+
+    private PreparedRead prepareStateRead(ByteReader body) {
+        StreamDefinition stream = validator.readStream(body);
+        int keyOffset = validator.validateLocalKey(body, stream.getPrimaryKey());
+        return new StateRead(
+                components,
+                stream.id(),
+                RecordKeys.createStateKey(stream.id(), body.getArray(), keyOffset, body.getOffset() - keyOffset));
+    }
+
+    private PreparedRead prepareBindingRead(ByteReader body) {
+        int keyOffset = validator.validateLocalKey(body, RequestValidator.IDEMPOTENCY_KEY);
+        return new RecordRead(
+                RecordKeys.createBindingKey(body.getArray(), keyOffset, body.getOffset() - keyOffset),
+                (value, answer) -> answer.writeVarLong(BindingRecord.getTargetPartition(value)));
+    }
+
+    private static PreparedRead prepareOutcomeRead(ByteReader body) {
+        int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
+        byte[] key = RecordKeys.createOutcomeKey(body.getArray(), keyOffset, body.getOffset() - keyOffset);
+        return body.hasRemaining()
+                ? new StreamOutcomeRead(body.readVarInt(), key)
+                : new RecordRead(key, OutcomeRecord::writeOutcome);
+    }
+
+    private PreparedRead prepareFeedRead(ByteReader body) {
+        int streamId = validator.readStream(body).id();
+        long skipCount = body.readVarLong();
+        long limit = body.readVarLong();
+        if (limit < 1 || limit > Limits.MAX_OUTCOME_FEED_COUNT) {
+            throw RequestValidator.createInvalidInput("limit must be 1 to " + Limits.MAX_OUTCOME_FEED_COUNT);
+        }
+        if (skipCount < 0) {
+            throw RequestValidator.createInvalidInput("the number of outcomes to skip exceeds 63 bits");
+        }
+        byte[][] keys = new byte[(int) limit][];
+        Arrays.setAll(keys, index -> RecordKeys.createFeedKey(streamId, skipCount + index));
+        return new FeedRead(keys, components.lineage(), streamId);
+    }
+
+    /** Lists the delivered offsets of {@code sources} unless it is null. */
+    private record AggregatesRead(
+            PartitionWindows allWindows,
+            int streamId,
+            int keyIndex,
+            byte[] key,
+            @Nullable Inbox sources) implements PreparedRead {
+        @Override
+        public byte[][] getRecordKeys() {
+            return NO_RECORD_KEYS;
+        }
+
+        @Override
+        public boolean isSecondaryKey() {
+            return keyIndex > 0;
+        }
+
+        @Override
+        public boolean hasAggregates() {
+            return true;
+        }
+
+        @Override
+        public char getKeyFingerprint() {
+            return KeyFingerprints.fromKeyHash(ClusterLayout.hashKey(key, 0, key.length));
+        }
+
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            KeyWindows windows = allWindows.getWindows(streamId, keyIndex);
+            windows.loadTotals(key, 0, key.length, asOf);
+            windows.writeTotals(answer);
+            if (sources == null) {
+                answer.writeVarLong(0);
+            } else {
+                sources.writeSourceOffsets(answer);
+            }
+        }
+    }
+
+    /** A read of one record of the primary key or of an idempotency key. */
+    private interface SingleRecordRead extends PreparedRead {
+        byte[] key();
+
+        @Override
+        default byte[][] getRecordKeys() {
+            return new byte[][] {key()};
+        }
+
+        @Override
+        default boolean isSecondaryKey() {
+            return false;
+        }
+    }
+
+    private record RecordRead(byte[] key, BiConsumer<byte[], ByteWriter> valueEncoder) implements SingleRecordRead {
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            byte[] value = stored[0];
+            answer.writeBoolean(value != null);
+            if (value != null) {
+                valueEncoder.accept(value, answer);
+            }
+        }
+    }
+
+    private record EventRead(PartitionComponents components, int streamId, byte[] key) implements SingleRecordRead {
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            StreamDefinition stream = components.getSchema().getStreams().get(streamId);
+            EventRecord event = EventRecord.findRetained(
+                    stream, stored[0], components.progress().getHorizon().getTime(asOf));
+            if (event == null || event.isRejected()) {
+                answer.writeBoolean(false);
+                return;
+            }
+            answer.writeBoolean(true).writeVarLong(event.time());
+            answer.writeVarLong(event.epoch()).writeVarLong(event.offset());
+            FieldValues values = event.loadFields(new FieldValues(stream.fields()));
+            stream.fields().forEach(field -> values.writeField(field, answer));
+        }
+    }
+
+    /** Finds no outcome of another stream, on which the caller may have no role. */
+    private record StreamOutcomeRead(int streamId, byte[] key) implements SingleRecordRead {
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            byte[] value = stored[0];
+            if (value != null && OutcomeRecord.getStreamId(value) == streamId) {
+                OutcomeRecord.writeOutcome(value, answer.writeBoolean(true));
+            } else {
+                answer.writeBoolean(false);
+            }
+        }
+    }
+
+    private record StateRead(PartitionComponents components, int streamId, byte[] key) implements SingleRecordRead {
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            KeyStateRecord.decodeValue(components.getSchema().getStreams().get(streamId), stored[0])
+                    .writeMutableFields(answer);
+        }
+    }
+
+    private record FeedRead(byte[][] keys, PartitionLineage lineage, int streamId) implements PreparedRead {
+        @Override
+        public byte[][] getRecordKeys() {
+            return keys;
+        }
+
+        @Override
+        public boolean isSecondaryKey() {
+            return false;
+        }
+
+        @Override
+        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+            List<byte[]> page = new ArrayList<>();
+            int pageBytes = 0;
+            for (byte[] value : stored) {
+                // Clients merge the pages of partitions by time, so a page ends where log time was set back.
+                if (value == null
+                        || pageBytes >= MAX_FEED_PAGE_BYTES
+                        || (!page.isEmpty() && OutcomeRecord.getTime(value) < OutcomeRecord.getTime(page.getLast()))) {
+                    break;
+                }
+                page.add(value);
+                pageBytes += value.length;
+            }
+            answer.writeList(page, OutcomeRecord::writeOutcome);
+            lineage.writeOutcomeCounts(streamId, answer);
+        }
+    }
+}

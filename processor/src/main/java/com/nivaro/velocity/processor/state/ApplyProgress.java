@@ -1,0 +1,63 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/** The position and the log time of the last applied command. */
+public final class ApplyProgress {
+    private final RetentionHorizon horizon = new RetentionHorizon();
+    private long epoch;
+    private long offset;
+    private long logTime;
+
+    public long getEpoch() {
+        return epoch;
+    }
+
+    public long getOffset() {
+        return offset;
+    }
+
+    public long getLogTime() {
+        return logTime;
+    }
+
+    public void advanceLogTime(long entryTime) {
+        logTime = Math.max(logTime, entryTime);
+        horizon.advanceTo(logTime);
+    }
+
+    /** Only a {@code CommandType#TIME_STEP} can make log time go back. */
+    void setLogTime(long time) {
+        logTime = time;
+    }
+
+    public RetentionHorizon getHorizon() {
+        return horizon;
+    }
+
+    public void advancePosition(long entryEpoch) {
+        if (entryEpoch != epoch) {
+            offset += Timelines.getOffsetGap(epoch, entryEpoch);
+            epoch = entryEpoch;
+        }
+        offset++;
+    }
+
+    public void writePosition(ByteWriter writer) {
+        writer.writeVarLong(epoch).writeVarLong(offset);
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        writePosition(metadata);
+        metadata.writeLong(logTime);
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        epoch = metadata.readVarLong();
+        offset = metadata.readVarLong();
+        logTime = KeyWindows.requireValidTime(metadata.readLong());
+    }
+}

@@ -1,0 +1,90 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.processor.delta.DeltaQueue;
+import com.nivaro.velocity.processor.format.FormatVersions;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SchemaException;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * The format of the state that is neither a record nor a window input: a {@code u8} format version, the identity of the
+ * partition and of its first schema, the revisions that lead to the current one, and then each component's own section.
+ */
+public record CheckpointMetadata(int partition, int partitionCount) {
+    private static final int VERSION = 5;
+
+    /** The format of release 0.1.0, which lacks the sections that {@link #restoreState} reads conditionally. */
+    private static final int RELEASED_VERSION = 4;
+
+    /** Captures the state. Any thread may call the result, which does the work that grows with the outbox. */
+    public Supplier<byte[]> captureState(PartitionComponents components) {
+        ByteWriter metadata = new ByteWriter(1024).writeByte(VERSION);
+        metadata.writeVarLong(partition).writeVarLong(partitionCount);
+        Schema schema = components.getSchema();
+        metadata.writeLong(schema.getFirstVersion().getFingerprint());
+        metadata.writeList(
+                schema.getRevision() == 1
+                        ? List.of()
+                        : List.of(schema.getSource().withoutText()),
+                SchemaSource::write);
+        components.windows().writeCheckpoint(metadata);
+        components.progress().writeCheckpoint(metadata);
+        components.digest().writeCheckpoint(metadata);
+        components.feed().writeCheckpoint(metadata);
+        components.stateUpdates().writeCheckpoint(metadata);
+        components.restoreGuard().writeCheckpoint(metadata);
+        components.inbox().writeCheckpoint(metadata);
+        components.inbox().getLossDetector().writeCheckpoint(metadata);
+        components.lineage().writeCheckpoint(metadata);
+        new TimeSteps(components).writeCheckpoint(metadata);
+        List<DeltaQueue> queues = components.outbox().createSnapshot();
+        return () -> {
+            ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
+            queues.forEach(queue -> queue.writeCheckpoint(encoded));
+            return encoded.toByteArray();
+        };
+    }
+
+    public void restoreState(byte[] encoded, PartitionComponents components) {
+        boolean isReleased = encoded.length > 0 && encoded[0] == RELEASED_VERSION;
+        ByteReader metadata = FormatVersions.readVersion(
+                new ByteReader(encoded), isReleased ? RELEASED_VERSION : VERSION, "checkpoint metadata");
+        int storedPartition = metadata.readVarInt();
+        int storedPartitionCount = metadata.readVarInt();
+        if (storedPartition != partition || storedPartitionCount != partitionCount) {
+            throw new IllegalStateException("the checkpoint is of partition %d of %d, but expected partition %d of %d"
+                    .formatted(storedPartition, storedPartitionCount, partition, partitionCount));
+        }
+        if (metadata.readLong() != components.getSchema().getFingerprint()) {
+            throw new IllegalStateException(
+                    "the checkpoint of partition=%d was written with another schema than version 1 of this cluster"
+                            .formatted(partition));
+        }
+        for (SchemaSource source : metadata.readList(SchemaSource::read)) {
+            try {
+                components.changeSchema(components.getSchema().resolveSuccessor(source));
+            } catch (SchemaException exception) {
+                throw new MalformedDataException("the checkpoint has an invalid schema: " + exception.getMessage());
+            }
+        }
+        components.windows().restoreCheckpoint(metadata);
+        components.progress().restoreCheckpoint(metadata);
+        components.digest().restoreCheckpoint(metadata);
+        components.feed().restoreCheckpoint(metadata);
+        components.stateUpdates().restoreCheckpoint(metadata);
+        components.restoreGuard().restoreCheckpoint(metadata);
+        components.inbox().restoreCheckpoint(metadata);
+        if (!isReleased) {
+            components.inbox().getLossDetector().restoreCheckpoint(metadata);
+            components.lineage().restoreCheckpoint(metadata);
+        }
+        new TimeSteps(components).restoreCheckpoint(metadata, isReleased);
+        components.outbox().restoreCheckpoint(metadata);
+        metadata.requireEnd();
+    }
+}

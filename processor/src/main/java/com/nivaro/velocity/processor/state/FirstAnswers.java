@@ -1,0 +1,85 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.WindowOperation;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.FormatVersions;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the aggregates from before each event that was appended with {@code exclude_current}, and replays them to its
+ * retries ({@code journal/retried-answers.md}). A record is a {@code u8} version, the {@code var} time of the event, the
+ * {@code position} and {@code var} as_of of the answer, and the {@code aggregates}.
+ */
+public final class FirstAnswers {
+    /** How long after its as_of an answer is replayed. */
+    static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
+
+    /** A purge copies every record of the partition, so answers cause at most one in six days. */
+    static final long PURGE_DELAY_MILLIS = TimeUnit.DAYS.toMillis(7);
+
+    private static final int VERSION = 1;
+    private static final byte[] NO_AGGREGATES = {0};
+
+    /** A decoded record. */
+    record Stored(long eventTime, long epoch, long offset, long asOf, byte[] aggregates) {
+        static Stored decode(byte[] value) {
+            ByteReader reader = FormatVersions.readVersion(new ByteReader(value), VERSION, "answer record");
+            return new Stored(
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readBytes(reader.getRemaining()));
+        }
+
+        boolean isExpired(long logTime) {
+            return asOf <= logTime - RETENTION_MILLIS;
+        }
+    }
+
+    private final ApplyProgress progress;
+    private final RecentRecords records;
+    private final ByteWriter key = new ByteWriter();
+    private final ByteWriter value = new ByteWriter();
+
+    public FirstAnswers(ApplyProgress progress, RecentRecords records) {
+        this.progress = progress;
+        this.records = records;
+    }
+
+    /**
+     * Writes the answer to a retry of {@code original}. It has no aggregates unless {@code value}, the event's answer
+     * record, is present and current. A record at another offset belongs to an expired event with the same id.
+     */
+    public static void writeReplay(EventRecord original, byte @Nullable [] value, long timeMillis, ByteWriter answer) {
+        Stored first = value == null ? null : Stored.decode(value);
+        if (first != null && (first.offset() != original.offset() || first.isExpired(timeMillis))) {
+            first = null;
+        }
+        answer.writeVarLong(original.epoch()).writeVarLong(original.offset());
+        answer.writeVarLong(first == null ? timeMillis : first.asOf()).writeBoolean(true);
+        answer.writeVarLong(original.epoch()).writeVarLong(original.offset());
+        answer.writeBytes(first == null ? NO_AGGREGATES : first.aggregates());
+    }
+
+    /**
+     * Stores the totals of {@code primaryKey}, to which the event has not been added yet, and leaves them loaded.
+     *
+     * @param array has the event's record key from {@code eventKeyOffset}, which ends with {@code primaryKey}
+     */
+    public void storeAnswer(
+            KeyWindows primary, byte[] array, int eventKeyOffset, WindowOperation primaryKey, long eventTime) {
+        primary.loadTotals(array, primaryKey.keyOffset, primaryKey.keyLength, progress.getLogTime());
+        key.clear();
+        RecordKeys.writeAnswerKey(array, eventKeyOffset, primaryKey.keyOffset + primaryKey.keyLength, key);
+        value.clear();
+        progress.writePosition(value.writeByte(VERSION).writeVarLong(eventTime));
+        primary.writeTotals(value.writeVarLong(progress.getLogTime()));
+        records.putDerivedRecord(key, value);
+    }
+}

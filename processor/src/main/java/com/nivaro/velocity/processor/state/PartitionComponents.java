@@ -1,0 +1,58 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.aggregate.WindowInputLog;
+import com.nivaro.velocity.processor.delta.Inbox;
+import com.nivaro.velocity.processor.delta.Outbox;
+import com.nivaro.velocity.processor.schema.Schema;
+
+/** The replicated state of one partition, by responsibility. */
+public record PartitionComponents(
+        ApplyProgress progress,
+        StateDigest digest,
+        RecentRecords records,
+        PartitionWindows windows,
+        WindowInputLog inputLog,
+        Outbox outbox,
+        Inbox inbox,
+        OutcomeFeed feed,
+        KeyStateUpdates stateUpdates,
+        RestoreGuard restoreGuard,
+        PartitionLineage lineage)
+        implements AutoCloseable {
+
+    public static PartitionComponents createEmpty(Schema schema, int partition, int partitionCount, long hashSeed) {
+        StateDigest digest = new StateDigest(partition);
+        WindowInputLog inputLog = new WindowInputLog();
+        PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog, digest);
+        return new PartitionComponents(
+                new ApplyProgress(),
+                digest,
+                new RecentRecords(hashSeed, digest),
+                windows,
+                inputLog,
+                new Outbox(partition, partitionCount, schema.getRevision()),
+                new Inbox(partition, partitionCount, windows),
+                new OutcomeFeed(schema.getStreams().size()),
+                new KeyStateUpdates(),
+                new RestoreGuard(),
+                new PartitionLineage());
+    }
+
+    public Schema getSchema() {
+        return windows.getSchema();
+    }
+
+    /** Gives every component the shape of a later revision of the schema. */
+    public void changeSchema(Schema next) {
+        windows.changeSchema(next);
+        outbox.setSchemaVersion(next.getRevision());
+        feed.setStreamCount(next.getStreams().size());
+    }
+
+    @Override
+    public void close() {
+        records.close();
+        windows.close();
+    }
+}

@@ -1,0 +1,64 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.time.Instant;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses decisions after a restore from backup, until an operator accepts that later outcomes are forgotten. */
+public final class RestoreGuard {
+    /** The start of the lost interval of the last restore, or 0 if there was none. */
+    private long lostSinceMillis;
+
+    private boolean isPending;
+
+    public static void writeRestoreCommand(long lostSinceMillis, ByteWriter entry) {
+        int prefixOffset = CommandType.RESTORE.beginCommand(entry);
+        SizePrefix.endContent(entry.writeVarLong(lostSinceMillis), prefixOffset);
+    }
+
+    /** A backup of a cluster whose own restore was never accepted keeps the earlier start. */
+    public void applyRestoreCommand(ByteReader command) {
+        if (!isPending) {
+            lostSinceMillis = command.readVarLong();
+            isPending = true;
+        }
+    }
+
+    public void applyAcceptCommand() {
+        isPending = false;
+    }
+
+    public long getLostSinceMillis() {
+        return lostSinceMillis;
+    }
+
+    /** Returns why decisions are refused, or null if they are not. */
+    public @Nullable String findProblem() {
+        return isPending
+                ? ("decisions are refused after a restore from backup: writes since %s may be lost, and a decision made"
+                                + " since then can be approved again; run `velocity restore accept` to accept that")
+                        .formatted(Instant.ofEpochMilli(lostSinceMillis))
+                : null;
+    }
+
+    public void requireAcceptance() {
+        String problem = findProblem();
+        if (problem != null) {
+            throw new VelocityException(ErrorCode.RESTORE_NOT_ACCEPTED, problem);
+        }
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        metadata.writeVarLong(lostSinceMillis).writeBoolean(isPending);
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        lostSinceMillis = metadata.readVarLong();
+        isPending = metadata.readBoolean();
+    }
+}

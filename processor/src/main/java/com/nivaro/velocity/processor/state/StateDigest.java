@@ -1,0 +1,59 @@
+package com.nivaro.velocity.processor.state;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/**
+ * A running hash of every record and window input, in the order of their application. It detects replicas that have
+ * diverged. The owner proposes a command before it has applied the commands in front of it, so each digest command
+ * takes a sample and carries the sample of an earlier one.
+ */
+public final class StateDigest {
+    private static final Hasher64 HASHER = Hashing.komihash5_0();
+    private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+
+    private final int partition;
+    private long value;
+    private long sampleOffset;
+    private long sampleValue;
+
+    StateDigest(int partition) {
+        this.partition = partition;
+    }
+
+    public void addBytes(byte[] array, int offset, int length) {
+        value = Long.rotateLeft(value, 29) * MULTIPLIER + HASHER.hashBytesToLong(array, offset, length);
+    }
+
+    public void writeCommand(ByteWriter entry) {
+        int prefixOffset = CommandType.DIGEST.beginCommand(entry);
+        SizePrefix.endContent(entry.writeVarLong(sampleOffset).writeLong(sampleValue), prefixOffset);
+    }
+
+    public void applyCommand(ByteReader command, long offset) {
+        long ownerOffset = command.readVarLong();
+        long ownerValue = command.readLong();
+        // The offsets differ if another digest command was in flight when the owner proposed this one.
+        if (ownerOffset == sampleOffset && ownerValue != sampleValue) {
+            throw new IllegalStateException(
+                    "replicas of partition=%d have diverged: at offset=%d the local digest is %016x and the owner's is %016x"
+                            .formatted(partition, sampleOffset, sampleValue, ownerValue));
+        }
+        sampleOffset = offset;
+        sampleValue = value;
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        metadata.writeLong(value).writeVarLong(sampleOffset).writeLong(sampleValue);
+    }
+
+    void restoreCheckpoint(ByteReader metadata) {
+        value = metadata.readLong();
+        sampleOffset = metadata.readVarLong();
+        sampleValue = metadata.readLong();
+    }
+}

@@ -1,0 +1,81 @@
+package com.nivaro.velocity.processor.state;
+
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.window.TableClock;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
+
+/** The {@link CommandType#TIME_STEP} command, and the state that it changes ({@code journal/log-time.md}). */
+public record TimeSteps(PartitionComponents components) {
+    /** Writes a step to {@code time}. Every earlier entry must have been applied. */
+    public void writeCommand(long time, ByteWriter entry) {
+        long logTime = components.progress().getLogTime();
+        int prefixOffset = CommandType.TIME_STEP.beginCommand(entry);
+        entry.writeVarLong(time);
+        // Replicas that restored different checkpoints of 0.1.0 know the event times with different precision.
+        if (time < logTime) {
+            listClocks().forEach(clock -> entry.writeVarLong(clock.computeCompletionTime(logTime, time)));
+        }
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    public void applyCommand(ByteReader command) {
+        ApplyProgress progress = components.progress();
+        long time = KeyWindows.requireValidTime(command.readVarLong());
+        if (time < progress.getLogTime()) {
+            listClocks().forEach(clock -> clock.setCompletionTime(KeyWindows.requireValidTime(command.readVarLong())));
+            components.inputLog().recordRewind();
+            progress.getHorizon().rewindTo(time, components.getSchema().hasRetention());
+        } else {
+            progress.getHorizon().pauseAt(time);
+        }
+        progress.setLogTime(time);
+    }
+
+    /** Returns the time from which no aggregate lacks events because log time was set back. */
+    public long getCompletionTime() {
+        return listClocks().stream()
+                .mapToLong(TableClock::getCompletionTime)
+                .max()
+                .orElse(0);
+    }
+
+    void writeCheckpoint(ByteWriter metadata) {
+        components.progress().getHorizon().writeCheckpoint(metadata);
+        listClocks().forEach(clock -> clock.writeCheckpoint(metadata));
+    }
+
+    /** Reads this section, or derives it for a checkpoint of 0.1.0. */
+    void restoreCheckpoint(ByteReader metadata, boolean isReleased) {
+        if (!isReleased) {
+            components.progress().getHorizon().restoreCheckpoint(metadata);
+            listClocks().forEach(clock -> clock.restoreCheckpoint(metadata));
+            return;
+        }
+        long logTime = components.progress().getLogTime();
+        components.progress().getHorizon().advanceTo(logTime);
+        if (components.getSchema().hasRetention() && components.getSchema().getVersion() > 1) {
+            components.progress().getHorizon().recordShortening();
+        }
+        for (StreamDefinition stream : components.getSchema().getStreams()) {
+            for (KeyWindows key : components.windows().listWindows(stream.id())) {
+                long latestTime = key.getDefinition().index() == 0
+                        ? components.windows().getStatistics(stream.id()).getLatestTime()
+                        : logTime + Limits.MAX_FUTURE_MILLIS;
+                key.getColumns().getStore().listClocks().forEach(clock -> clock.assumeEventsThrough(latestTime));
+            }
+        }
+    }
+
+    private List<TableClock> listClocks() {
+        return components.getSchema().getStreams().stream()
+                .flatMap(stream -> components.windows().listWindows(stream.id()).stream())
+                .flatMap(key -> key.getColumns().getStore().listClocks().stream())
+                .toList();
+    }
+}

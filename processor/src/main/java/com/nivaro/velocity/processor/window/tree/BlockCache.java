@@ -1,0 +1,65 @@
+package com.nivaro.velocity.processor.window.tree;
+
+import java.util.Arrays;
+
+/**
+ * A bounded stack of free blocks per size class in front of a {@link SlabAllocator}. Allocation and freeing balance in
+ * steady state, so they rarely reach the slabs, whose metadata and free lists are not in the processor's cache.
+ */
+public final class BlockCache {
+    private static final int MAX_BLOCKS_PER_CLASS = 256;
+    private static final long[] NO_HANDLES = {};
+
+    private final SlabAllocator slabs;
+    private final long[][] handles = new long[SlabAllocator.SIZE_CLASS_COUNT][];
+    private final int[] handleCounts = new int[SlabAllocator.SIZE_CLASS_COUNT];
+    private int unflushedClassCount;
+
+    public BlockCache(SlabAllocator slabs) {
+        this.slabs = slabs;
+        Arrays.fill(handles, NO_HANDLES);
+    }
+
+    /** Returns the handle of a block with undefined content. */
+    long allocateBlock(int byteCount) {
+        int sizeClass = SlabAllocator.getSizeClass(byteCount);
+        if (handleCounts[sizeClass] == 0) {
+            return slabs.allocateBlock(byteCount);
+        }
+        return handles[sizeClass][--handleCounts[sizeClass]];
+    }
+
+    /** {@code byteCount} is the requested or the usable size of the block. */
+    public void freeBlock(long handle, int byteCount) {
+        int sizeClass = SlabAllocator.getSizeClass(byteCount);
+        int handleCount = handleCounts[sizeClass];
+        // Reusing a block would keep it in its slab, which must not happen while the allocator can shrink.
+        if (handleCount == MAX_BLOCKS_PER_CLASS || slabs.isSparse()) {
+            slabs.freeBlock(handle);
+            return;
+        }
+        if (handleCount == handles[sizeClass].length) {
+            handles[sizeClass] = Arrays.copyOf(handles[sizeClass], Math.max(1, 2 * handleCount));
+        }
+        handles[sizeClass][handleCounts[sizeClass]++] = handle;
+    }
+
+    /** Schedules the return of all cached blocks, which would otherwise keep their slabs allocated for ever. */
+    public void requestFlush() {
+        unflushedClassCount = handles.length;
+    }
+
+    /** Returns the blocks of one size class to the slabs if a flush is in progress, and whether it did. */
+    public boolean flushSlice() {
+        while (unflushedClassCount > 0) {
+            int sizeClass = --unflushedClassCount;
+            if (handleCounts[sizeClass] > 0) {
+                while (handleCounts[sizeClass] > 0) {
+                    slabs.freeBlock(handles[sizeClass][--handleCounts[sizeClass]]);
+                }
+                return true;
+            }
+        }
+        return false;
+    }
+}

@@ -1,0 +1,227 @@
+package com.nivaro.velocity.processor.window.tree;
+
+import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.processor.memory.RawMemory;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A single-threaded allocator of blocks up to 64 KiB, with four size classes per power of two. A slab holds blocks of
+ * one class. An empty slab can serve any class, and a chunk of empty slabs goes back to {@link NativeMemory}. Chunks
+ * start small, so that a nearly empty store is cheap, and are huge pages from 2 MiB on.
+ *
+ * <p>Blocks never move. Allocation prefers the slab with the lowest index, so that after a peak the other chunks become
+ * empty as their blocks are replaced.
+ *
+ * <p>A handle is never 0. It holds the slab's index above the block's address, so that access needs no lookup.
+ */
+public final class SlabAllocator implements AutoCloseable {
+    public static final int MAX_BLOCK_BYTES = 64 << 10;
+    static final int SIZE_CLASS_COUNT = getSizeClass(MAX_BLOCK_BYTES) + 1;
+
+    private static final int ALIGNMENT_BITS = 4;
+    private static final int ADDRESS_BITS = 48;
+    private static final int SLAB_INDEX_SHIFT = ADDRESS_BITS - ALIGNMENT_BITS;
+    private static final int MAX_SLAB_COUNT = 1 << (Long.SIZE - SLAB_INDEX_SHIFT);
+    private static final int MIN_SLAB_BYTES = 1024;
+
+    private final List<Slab> slabs = new ArrayList<>();
+    private final BitSet mappedSlabs = new BitSet(0);
+    private final BitSet emptySlabs = new BitSet(0);
+
+    /** Per size class, the slabs that have both used and free blocks. */
+    private final @Nullable BitSet[] partialSlabs = new BitSet[SIZE_CLASS_COUNT];
+
+    /** Per size class, the last result of {@link #selectSlab} while it has a free block. */
+    private final @Nullable Slab[] currentSlabs = new Slab[SIZE_CLASS_COUNT];
+
+    private long allocatedBytes;
+    private long usedBytes;
+
+    private static final class Chunk {
+        final MemorySegment memory;
+        final List<Slab> slabs = new ArrayList<>();
+        int usedSlabCount;
+
+        Chunk(MemorySegment memory) {
+            this.memory = memory;
+        }
+    }
+
+    private static final class Slab {
+        final int index;
+
+        @Nullable
+        Chunk chunk;
+
+        long address;
+        int byteCount;
+        int blockBytes;
+        int blockCount;
+        int usedBlockCount;
+
+        /** The address of a freed block, which holds the address of the next; 0 ends the list. */
+        long freeListHead;
+
+        Slab(int index) {
+            this.index = index;
+        }
+    }
+
+    public static long getAddress(long handle) {
+        return (handle & ((1L << SLAB_INDEX_SHIFT) - 1)) << ALIGNMENT_BITS;
+    }
+
+    /** Returns the usable size of a block that was requested with {@code byteCount}. */
+    static int roundBlockBytes(int byteCount) {
+        return ((byteCount - 1) | ((1 << getStepBits(byteCount)) - 1)) + 1;
+    }
+
+    /** Returns the handle of a block with undefined content. */
+    public long allocateBlock(int byteCount) {
+        int sizeClass = getSizeClass(byteCount);
+        Slab slab = currentSlabs[sizeClass];
+        if (slab == null) {
+            slab = selectSlab(roundBlockBytes(byteCount));
+            currentSlabs[sizeClass] = slab;
+        }
+        usedBytes += slab.blockBytes;
+        long address = slab.freeListHead;
+        if (address == 0) {
+            // With no freed block, the used blocks are a prefix of the slab.
+            address = slab.address + (long) slab.usedBlockCount * slab.blockBytes;
+        } else {
+            slab.freeListHead = RawMemory.getLong(address);
+        }
+        if (++slab.usedBlockCount == slab.blockCount) {
+            getPartialSlabs(slab.blockBytes).clear(slab.index);
+            currentSlabs[sizeClass] = null;
+        }
+        return (long) slab.index << SLAB_INDEX_SHIFT | address >>> ALIGNMENT_BITS;
+    }
+
+    public void freeBlock(long handle) {
+        Slab slab = slabs.get((int) (handle >>> SLAB_INDEX_SHIFT));
+        long address = getAddress(handle);
+        RawMemory.putLong(address, slab.freeListHead);
+        slab.freeListHead = address;
+        usedBytes -= slab.blockBytes;
+        if (slab.usedBlockCount-- == slab.blockCount) {
+            getPartialSlabs(slab.blockBytes).set(slab.index);
+            currentSlabs[getSizeClass(slab.blockBytes)] = null;
+        }
+        if (slab.usedBlockCount == 0) {
+            closeSlab(slab);
+        }
+    }
+
+    public long getAllocatedBytes() {
+        return allocatedBytes;
+    }
+
+    /** Returns whether less than half of the allocated memory is in blocks. */
+    boolean isSparse() {
+        return 2 * usedBytes < allocatedBytes;
+    }
+
+    @Override
+    public void close() {
+        while (!mappedSlabs.isEmpty()) {
+            freeChunk(getChunk(slabs.get(mappedSlabs.length() - 1)));
+        }
+    }
+
+    private static int getStepBits(int byteCount) {
+        return Math.max(ALIGNMENT_BITS, Integer.SIZE - 3 - Integer.numberOfLeadingZeros(byteCount - 1));
+    }
+
+    static int getSizeClass(int byteCount) {
+        int stepBits = getStepBits(byteCount);
+        return 4 * (stepBits - ALIGNMENT_BITS) + ((byteCount - 1) >>> stepBits);
+    }
+
+    private Slab selectSlab(int blockBytes) {
+        int partialIndex = getPartialSlabs(blockBytes).nextSetBit(0);
+        int emptyIndex = emptySlabs.nextSetBit(0);
+        if (partialIndex >= 0 && (emptyIndex < 0 || partialIndex < emptyIndex)) {
+            return slabs.get(partialIndex);
+        }
+        if (emptyIndex < 0) {
+            allocateChunk(blockBytes);
+        }
+        Slab slab = slabs.get(emptySlabs.nextSetBit(0));
+        emptySlabs.clear(slab.index);
+        slab.blockBytes = blockBytes;
+        slab.blockCount = slab.byteCount / blockBytes;
+        slab.freeListHead = 0;
+        getChunk(slab).usedSlabCount++;
+        getPartialSlabs(blockBytes).set(slab.index);
+        return slab;
+    }
+
+    private void closeSlab(Slab slab) {
+        getPartialSlabs(slab.blockBytes).clear(slab.index);
+        emptySlabs.set(slab.index);
+        Arrays.fill(currentSlabs, null);
+        Chunk chunk = getChunk(slab);
+        if (--chunk.usedSlabCount == 0) {
+            freeChunk(chunk);
+        }
+    }
+
+    /** A small chunk has one slab and is freed with it, so every slab that stays in emptySlabs fits any block. */
+    private void allocateChunk(int blockBytes) {
+        boolean isHugePage = allocatedBytes >= NativeMemory.HUGE_PAGE_BYTES;
+        int slabBytes = Math.max(blockBytes, Math.clamp(allocatedBytes / 16, MIN_SLAB_BYTES, MAX_BLOCK_BYTES));
+        var chunk = new Chunk(NativeMemory.allocate(isHugePage ? NativeMemory.HUGE_PAGE_BYTES : slabBytes));
+        allocatedBytes += chunk.memory.byteSize();
+        for (long offset = 0; offset < chunk.memory.byteSize(); offset += slabBytes) {
+            int index = mappedSlabs.nextClearBit(0);
+            if (index == slabs.size()) {
+                slabs.add(new Slab(index));
+            }
+            Slab slab = slabs.get(index);
+            slab.chunk = chunk;
+            slab.address = chunk.memory.address() + offset;
+            slab.byteCount = slabBytes;
+            if (slab.index >= MAX_SLAB_COUNT || slab.address >>> ADDRESS_BITS != 0) {
+                throw new IllegalStateException(
+                        "slabIndex=%d with address=%x does not fit in a handle".formatted(slab.index, slab.address));
+            }
+            chunk.slabs.add(slab);
+            mappedSlabs.set(index);
+            emptySlabs.set(index);
+        }
+    }
+
+    private void freeChunk(Chunk chunk) {
+        for (Slab slab : chunk.slabs) {
+            emptySlabs.clear(slab.index);
+            slab.chunk = null;
+            mappedSlabs.clear(slab.index);
+        }
+        allocatedBytes -= chunk.memory.byteSize();
+        NativeMemory.free(chunk.memory);
+    }
+
+    private static Chunk getChunk(Slab slab) {
+        if (slab.chunk == null) {
+            throw new IllegalStateException("slabIndex=%d is not mapped".formatted(slab.index));
+        }
+        return slab.chunk;
+    }
+
+    private BitSet getPartialSlabs(int blockBytes) {
+        int sizeClass = getSizeClass(blockBytes);
+        BitSet partial = partialSlabs[sizeClass];
+        if (partial == null) {
+            partial = new BitSet();
+            partialSlabs[sizeClass] = partial;
+        }
+        return partial;
+    }
+}

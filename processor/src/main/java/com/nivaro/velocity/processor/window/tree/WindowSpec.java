@@ -1,0 +1,13 @@
+package com.nivaro.velocity.processor.window.tree;
+
+/** A window length and the number of values summed over it. A count is a column of ones. */
+public record WindowSpec(long windowMillis, int columnCount) {
+    public static final int MAX_COLUMN_COUNT = 64;
+
+    public WindowSpec {
+        if (windowMillis <= 0 || columnCount <= 0 || columnCount > MAX_COLUMN_COUNT) {
+            throw new IllegalStateException("windowMillis=%d must be positive and columnCount=%d must be in 1..%d"
+                    .formatted(windowMillis, columnCount, MAX_COLUMN_COUNT));
+        }
+    }
+}

@@ -1,0 +1,85 @@
+package com.nivaro.velocity.processor.change;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.Requests;
+import com.nivaro.velocity.processor.TestReplica;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import com.nivaro.velocity.protocol.SchemaRisk;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Which changes of a stream with a retention of 2 h are harmful, given what it stores. */
+class SchemaEffectsTest {
+    private static final long TIME = 100_000_000;
+    private static final String TEMPLATE = """
+            streams:
+              charges:
+                retention: 2h
+                fields: {card: string, amount: int}
+                primary_key: card
+                aggregates: {card: {spend: {function: sum, field: amount, window: %s}}}
+            """;
+
+    /** {@code ageMinutes} is that of the only event, or negative if there is none. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            lifetime           | 1h       | true  | 1   | AGGREGATE_LOSS
+            3h                 | 1h       | true  | 1   | AGGREGATE_LOSS
+            2h, resolution: 1m | 1h       | true  | 1   | AGGREGATE_LOSS
+            2h                 | 1h       | false | 999 | NONE
+            3h                 | 180m     | false | 999 | NONE
+            lifetime           | 1h       | false | -1  | NONE
+            1h                 | 3h       | false | 999 | NONE
+            1h                 | lifetime | true  | 999 | INCOMPLETE_AGGREGATES
+            1h                 | lifetime | false | 1   | INCOMPLETE_AGGREGATES
+            1h                 | lifetime | true  | 1   | NONE
+            1h                 | lifetime | false | -1  | NONE
+            """)
+    void namesTheRisk(String oldWindow, String newWindow, boolean backfills, long ageMinutes, String expectedRisk) {
+        SchemaEffects effects = describeEffects(oldWindow, newWindow, backfills, ageMinutes);
+
+        assertThat(effects.getEffects().stream()
+                        .map(SchemaEffects.Effect::risk)
+                        .filter(Objects::nonNull)
+                        .map(SchemaRisk::name))
+                .containsExactlyElementsOf(expectedRisk.equals("NONE") ? List.of() : List.of(expectedRisk));
+    }
+
+    @Test
+    void refusesAggregatesThatExceedTheFreeMemory() {
+        SchemaEffects effects = describeEffects("1h", "2h", true, 1);
+        effects.checkMemory(2048, 2048);
+        effects.requireAllowed();
+
+        effects.checkMemory(4096, 2048);
+        assertThatThrownBy(effects::requireAllowed)
+                .hasMessageContainingAll("4 KiB", "2 KiB", "--allow-memory-shortage");
+    }
+
+    private static SchemaEffects describeEffects(
+            String oldWindow, String newWindow, boolean backfills, long ageMinutes) {
+        Schema before = Schema.parse(TEMPLATE.formatted(oldWindow), "old.yaml");
+        Schema after = before.parseSuccessor(new SchemaSource(TEMPLATE.formatted(newWindow), backfills), "new.yaml");
+        try (TestReplica replica = new TestReplica(before, 0, 1, 1)) {
+            if (ageMinutes >= 0) {
+                byte[] body = new Requests(before, 0).encodeAppend("e", "c", TIME, Map.of("amount", 1));
+                replica.executeWrite(FrameType.APPEND, body, TIME);
+            }
+            long asOf = TIME + Math.max(0, ageMinutes) * 60_000;
+            replica.applyEntry(TestReplica.beginEntry(asOf), null);
+            SchemaProgress progress =
+                    SchemaProgress.read(replica.executeRead(FrameType.READ_SCHEMA_PROGRESS, new byte[0], asOf));
+            return new SchemaEffects(before, after, Set.of(), List.of(progress));
+        }
+    }
+}

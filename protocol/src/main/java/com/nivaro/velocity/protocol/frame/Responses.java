@@ -1,0 +1,45 @@
+package com.nivaro.velocity.protocol.frame;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+
+/** Writes {@link FrameType#RESPONSE} frames. */
+public final class Responses {
+    public static final int STATUS_OK = 0;
+
+    private Responses() {}
+
+    /** Starts a successful response and returns the offset to pass to {@link ByteWriter#endLengthPrefix}. */
+    public static int beginAnswer(ByteWriter writer, long requestId) {
+        int prefixOffset = FrameType.RESPONSE.beginFrame(writer);
+        writer.writeVarLong(requestId).writeByte(STATUS_OK);
+        return prefixOffset;
+    }
+
+    /** Returns the body of the answer to a {@link Hello}, or throws the refusal as a {@link VelocityException}. */
+    public static ByteReader readHelloAnswer(ByteReader frame) {
+        if (FrameType.read(frame) != FrameType.RESPONSE || frame.readVarLong() != 0) {
+            throw new MalformedDataException("expected the answer to HELLO");
+        }
+        int status = frame.readByte();
+        if (status != STATUS_OK) {
+            throw new VelocityException(ErrorCode.fromWireCode(status), frame.readString());
+        }
+        return frame;
+    }
+
+    public static void writeError(ByteWriter writer, long requestId, ErrorCode code, String message) {
+        writeError(writer, requestId, code, message, NodeAddress.NO_NODE, 0);
+    }
+
+    public static void writeError(
+            ByteWriter writer, long requestId, ErrorCode code, String message, int ownerNodeId, long epoch) {
+        int prefixOffset = FrameType.RESPONSE.beginFrame(writer);
+        writer.writeVarLong(requestId).writeByte(code.getWireCode()).writeString(message);
+        writer.writeVarLong(ownerNodeId).writeVarLong(epoch).endLengthPrefix(prefixOffset);
+    }
+}

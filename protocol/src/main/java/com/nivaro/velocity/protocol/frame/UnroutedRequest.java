@@ -1,0 +1,203 @@
+package com.nivaro.velocity.protocol.frame;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * A request whose sensitive values are not hashed yet, so that its sender cannot know the partition. It has the body of
+ * an ordinary request, and one of the two numbers below instead of a partition. No error message quotes a value.
+ */
+public final class UnroutedRequest {
+    /** Any replica may answer. */
+    public static final int ANY_REPLICA = ClusterLayout.METADATA_PARTITION + 1;
+
+    /** The receiving node's own replica must answer the read. */
+    public static final int LOCAL_REPLICA = ClusterLayout.METADATA_PARTITION + 2;
+
+    private static final int APPEND_FLAG_TIME = 1;
+    private static final int APPEND_FLAG_DECISION = 4;
+
+    private final ByteWriter body;
+    private final UnaryOperator<String> replacement;
+    private final SchemaDescriptor.Stream stream;
+    private int keyStartOffset;
+    private int keyEndOffset;
+    private boolean readsSecondaryKey;
+
+    /** Gives the replacement of a sensitive value that is not a hash. */
+    public interface ValueReplacer {
+        String replaceValue(SchemaDescriptor.Stream stream, String value);
+    }
+
+    /**
+     * Copies the body in {@code input}, and replaces each sensitive value that does not have the form of a hash.
+     *
+     * @throws MalformedDataException if the body names anything that {@code schema} lacks, which might be sensitive
+     */
+    public UnroutedRequest(FrameType type, ByteReader input, SchemaDescriptor schema, ValueReplacer replacer) {
+        if (!canHoldSensitiveValues(type)) {
+            throw new MalformedDataException("a request of type %s needs a partition".formatted(type));
+        }
+        body = new ByteWriter(input.getRemaining() + 32);
+        if (!type.isForwardable()) {
+            copyReadBounds(input);
+        }
+        SchemaDescriptor.Stream requestStream = copyId(input, schema.streams(), "stream");
+        stream = requestStream;
+        replacement = value -> replacer.replaceValue(requestStream, value);
+        switch (type) {
+            case APPEND -> copyAppend(input);
+            case BIND, DECIDE -> copyDecision(input, type == FrameType.BIND);
+            case READ_AGGREGATES -> {
+                SchemaDescriptor.Key key = copyId(input, stream.keys(), "key");
+                readsSecondaryKey = !key.name().equals(stream.keys().get(0).name());
+                body.writeByte(input.readByte());
+                copyKey(input, key);
+            }
+            default -> {
+                if (type == FrameType.READ_EVENT) {
+                    copyText(input, body, false);
+                }
+                copyKey(input, stream.keys().get(0));
+            }
+        }
+        input.requireEnd();
+    }
+
+    public static boolean canHoldSensitiveValues(FrameType type) {
+        return type.isForwardable()
+                || type == FrameType.READ_AGGREGATES
+                || type == FrameType.READ_EVENT
+                || type == FrameType.READ_STATE;
+    }
+
+    /** Returns whether the request in {@code frame}, which is not advanced, is unrouted. Allocates nothing. */
+    public static boolean isUnrouted(ByteReader frame) {
+        byte[] array = frame.getArray();
+        int endOffset = frame.getOffset() + frame.getRemaining();
+        int offset = frame.getOffset() + 1;
+        while (offset < endOffset && array[offset] < 0) {
+            offset++;
+        }
+        // The request id ends at offset. Both numbers take two bytes as a var.
+        if (offset + 2 >= endOffset || array[offset + 1] >= 0) {
+            return false;
+        }
+        int partition = (array[offset + 1] & 0x7F) | (array[offset + 2] << 7);
+        return partition == ANY_REPLICA || partition == LOCAL_REPLICA;
+    }
+
+    public ByteWriter getBody() {
+        return body;
+    }
+
+    public boolean readsSecondaryKey() {
+        return readsSecondaryKey;
+    }
+
+    public int findPartition(int partitionCount) {
+        return ClusterLayout.findPartition(
+                body.getArray(), keyStartOffset, keyEndOffset - keyStartOffset, partitionCount);
+    }
+
+    /** Writes the primary key of a {@code READ_EVENT} as one more element of an answer's {@code fields}. */
+    public void writePrimaryKeyField(ByteWriter answer) {
+        answer.writeVarLong(2L * stream.keys().get(0).fieldId() + 1)
+                .writeBytes(body.getArray(), keyStartOffset, keyEndOffset - keyStartOffset);
+    }
+
+    private void copyReadBounds(ByteReader input) {
+        body.writeVarLong(input.readVarLong());
+        int positionCount = input.readCount();
+        body.writeVarLong(positionCount);
+        for (int index = 0; index < positionCount; index++) {
+            body.writeVarLong(input.readVarLong()).writeVarLong(input.readVarLong());
+        }
+    }
+
+    private void copyAppend(ByteReader input) {
+        int flags = input.readByte();
+        copyText(input, body.writeByte(flags), false);
+        copyKey(input, stream.keys().get(0));
+        if ((flags & APPEND_FLAG_TIME) != 0) {
+            body.writeVarLong(input.readVarLong());
+        }
+        if ((flags & APPEND_FLAG_DECISION) != 0) {
+            SchemaDescriptor.Decision decision = copyId(input, stream.decisions(), "decision");
+            ByteWriter parameters = new ByteWriter();
+            copyFields(new ByteReader(input.readSizedBytes()), parameters, decision.parameters());
+            body.writeSizedBytes(parameters.toByteArray());
+        }
+        copyFields(input, body, stream.fields());
+    }
+
+    private void copyDecision(ByteReader input, boolean routesByIdempotencyKey) {
+        SchemaDescriptor.Decision decision = copyId(input, stream.decisions(), "decision");
+        int idempotencyKeyOffset = body.getSize();
+        copyText(input, body, false);
+        copyKey(input, stream.keys().get(0));
+        if (routesByIdempotencyKey) {
+            keyEndOffset = keyStartOffset;
+            keyStartOffset = idempotencyKeyOffset;
+        }
+        boolean hasEvent = input.readBoolean();
+        body.writeBoolean(hasEvent);
+        if (hasEvent) {
+            copyText(input, body, false);
+        }
+        copyFields(input, body, decision.parameters());
+    }
+
+    private void copyKey(ByteReader input, SchemaDescriptor.Key key) {
+        keyStartOffset = body.getSize();
+        for (int fieldId : key.fieldIds()) {
+            copyText(input, body, stream.fields().get(fieldId).sensitive());
+        }
+        keyEndOffset = body.getSize();
+    }
+
+    private void copyFields(ByteReader input, ByteWriter output, List<SchemaDescriptor.Field> fields) {
+        while (input.hasRemaining()) {
+            int header = input.readVarInt();
+            SchemaDescriptor.Field field = getElement(fields, header / 2, "field");
+            output.writeVarLong(header);
+            if (header % 2 == 1) {
+                copyText(input, output, field.sensitive());
+            } else {
+                output.writeSignedVarLong(input.readSignedVarLong());
+            }
+        }
+    }
+
+    private void copyText(ByteReader input, ByteWriter output, boolean isSensitive) {
+        boolean isReplaced = isSensitive && !PackedText.isUuidNext(input);
+        int startOffset = input.getOffset();
+        PackedText.validate(input);
+        int length = input.getOffset() - startOffset;
+        if (isReplaced) {
+            String value = PackedText.read(new ByteReader(input.getArray(), startOffset, length));
+            PackedText.write(output, replacement.apply(value));
+        } else {
+            output.writeBytes(input.getArray(), startOffset, length);
+        }
+    }
+
+    private <T> T copyId(ByteReader input, List<T> elements, String description) {
+        int id = input.readVarInt();
+        body.writeVarLong(id);
+        return getElement(elements, id, description);
+    }
+
+    private static <T> T getElement(List<T> elements, int id, String description) {
+        if (id >= elements.size()) {
+            throw new MalformedDataException("unknown %s id=%s".formatted(description, id));
+        }
+        return elements.get(id);
+    }
+}

@@ -1,0 +1,5 @@
+/** The frames of the binary protocol; see {@code docs/protocol.md}. */
+@NullMarked
+package com.nivaro.velocity.protocol.frame;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,0 @@
-package com.nivaro.velocity.raft;
-
-/** A node that holds a replica of the partition. */
-public record Member(int nodeId, String zone) {}

@@ -1,0 +1,69 @@
+package com.nivaro.velocity.raft.context;
+
+import com.nivaro.velocity.raft.role.FollowerProgress;
+
+/**
+ * How badly a replica's node would serve as the owner; 0 is best. A node that cannot reach a voter probably cannot reach
+ * the clients of that zone either, and one that is short of disk or memory refuses all writes.
+ */
+public final class OwnershipPenalty {
+    private static final int UNREACHABLE_PEER = 1;
+    private static final int SHORTAGE = 2;
+
+    /** Only followers report it, since it is no reason to give up ownership. A shortage outranks it. */
+    private static final int CATCHING_UP = 1;
+
+    /** The links of a returning node recover at different times, which must not make one of its peers look better. */
+    private static final long REPORT_RETENTION_NANOS = 1_500_000_000;
+
+    private final ReplicaContext context;
+    private int currentValue;
+    private int reportedValue;
+    private boolean isNodeCatchingUp;
+    private long reportExpiryNanos;
+    private long nextUpdateNanos;
+
+    OwnershipPenalty(ReplicaContext context) {
+        this.context = context;
+    }
+
+    public int getCurrentValue() {
+        return currentValue;
+    }
+
+    /**
+     * Returns whether {@code candidate} should take over. A shortage counts only while no follower has one too: writes
+     * would go on to exhaust a majority of the replicas.
+     */
+    public boolean isOutrankedBy(FollowerProgress candidate, FollowerProgress[] followers) {
+        int ownValue = currentValue;
+        for (FollowerProgress follower : followers) {
+            ownValue &= ~(follower.getPenalty() & SHORTAGE);
+        }
+        return candidate.getPenalty() < ownValue;
+    }
+
+    /** Returns what a follower tells the owner: the highest recent value. */
+    public int getReportedValue() {
+        return reportedValue | (isNodeCatchingUp ? CATCHING_UP : 0);
+    }
+
+    public void updateValues() {
+        if (context.activeNanos < nextUpdateNanos) {
+            return;
+        }
+        nextUpdateNanos = context.activeNanos + context.options.heartbeatNanos();
+        isNodeCatchingUp = context.host.isNodeCatchingUp();
+        currentValue = context.host.isShortOfResources() ? SHORTAGE : 0;
+        currentValue |= context.host.hasUnreachableSource() ? UNREACHABLE_PEER : 0;
+        // Not a shortage, which two replicas can cancel: repairs need the intact replica as their owner.
+        currentValue |= context.host.hasDamagedCheckpoint() ? UNREACHABLE_PEER : 0;
+        for (int voterId : context.getConfiguration().getVoterIds()) {
+            currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
+        }
+        if (currentValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
+            reportedValue = currentValue;
+            reportExpiryNanos = context.activeNanos + REPORT_RETENTION_NANOS;
+        }
+    }
+}

@@ -1,0 +1,62 @@
+package com.nivaro.velocity.raft.context;
+
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/** The effects of a {@code RaftReplica}. Every call is on the replica's thread, and none may block. */
+public interface RaftHost {
+    /** Returns the buffer for the body of one message, which may be lost, duplicated or reordered. */
+    ByteWriter beginMessage(int nodeId);
+
+    void endMessage(int nodeId);
+
+    /** Returns false while the link is down or its buffer is full. The replica then sends no entries. */
+    boolean isWritable(int nodeId);
+
+    /** Returns whether this node has recently had input from {@code nodeId}. Ownership moves to a node that hears all. */
+    default boolean isReachable(int nodeId) {
+        return true;
+    }
+
+    /** Returns whether this node reaches no replica of some other partition, from which the owner needs input. */
+    default boolean hasUnreachableSource() {
+        return false;
+    }
+
+    /** Returns whether this node would refuse writes as the owner. Ownership moves to a node that would not. */
+    default boolean isShortOfResources() {
+        return false;
+    }
+
+    /** Returns whether any replica of this node is catching up. Ownership does not return to the node meanwhile. */
+    default boolean isNodeCatchingUp() {
+        return false;
+    }
+
+    /** Returns how much longer than the configured delay this group waits before it returns to its preferred owner. */
+    default long getReturnOffsetNanos() {
+        return 0;
+    }
+
+    /** Applies a committed entry, in index order. Its commands start at {@code offset} in {@code payload}. */
+    void applyEntry(long index, long epoch, byte[] payload, int offset);
+
+    /**
+     * Reports the owner, or {@code NO_NODE} if it is unknown. Called before any apply that follows a loss of
+     * ownership.
+     */
+    void onOwnerChanged(int ownerNodeId, long epoch);
+
+    /**
+     * Starts to copy a checkpoint at or after {@code RaftReplica#getMinimumFetchIndex}. The host answers with exactly one {@code
+     * RaftReplica#installCheckpoint} or {@code RaftReplica#onCheckpointFetchFailed}; nothing is applied in between.
+     */
+    void fetchCheckpoint(int sourceNodeId);
+
+    /** Returns whether the stored checkpoint is damaged, until {@link #fetchCheckpoint} has replaced it. */
+    default boolean hasDamagedCheckpoint() {
+        return false;
+    }
+
+    /** Reports that a peer may soon copy a checkpoint from this replica, and needs one of everything applied so far. */
+    default void onCheckpointNeeded() {}
+}

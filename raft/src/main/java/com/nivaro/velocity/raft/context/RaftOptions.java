@@ -1,0 +1,80 @@
+package com.nivaro.velocity.raft.context;
+
+/**
+ * Timeouts and size limits of a replica. Safety depends on none of them.
+ *
+ * @param heartbeatNanos the interval of heartbeats, background freshness rounds and retransmissions
+ * @param electionTimeoutNanos the shortest silence of the owner that starts an election; rank adds up to 40%
+ * @param roundIntervalNanos the shortest interval between freshness rounds
+ * @param commitDelayNanos how long after a message the commit index waits for another message to carry it
+ * @param diskTimeoutNanos how long a write may stay unsynced before the replica gives up ownership
+ * @param preferredOwnerDelayNanos how long the preferred owner must be healthy before it gets ownership back
+ */
+public record RaftOptions(
+        long heartbeatNanos,
+        long electionTimeoutNanos,
+        long roundIntervalNanos,
+        long commitDelayNanos,
+        long diskTimeoutNanos,
+        long preferredOwnerDelayNanos,
+        SizeLimits sizeLimits) {
+    public static final RaftOptions DEFAULTS = new RaftOptions(
+            20_000_000,
+            200_000_000,
+            500_000,
+            1_000_000,
+            300_000_000,
+            3_000_000_000L,
+            new SizeLimits(256 << 10, 2 << 20, 256 << 10, 8 << 20, 32 << 20));
+
+    /**
+     * Limits on payload bytes. One entry always passes, whatever its size.
+     *
+     * @param batchBytes entries in one message
+     * @param inFlightBytes entries sent to one follower and not acknowledged
+     * @param applyBytes entries applied in one poll
+     * @param tailBytes applied entries kept in memory for lagging followers
+     * @param backlogBytes unapplied entries at which a follower asks the owner to pause
+     */
+    public record SizeLimits(int batchBytes, int inFlightBytes, int applyBytes, int tailBytes, int backlogBytes) {
+        // A replica catches up in small steps, so that the other partitions of its shard and disk wait less.
+        private static final int CATCH_UP_IN_FLIGHT_DIVISOR = 4;
+        private static final int CATCH_UP_APPLY_DIVISOR = 32;
+
+        /** Steps grow with the time between polls, which leaves the replica about a quarter of a busy shard. */
+        private static final int CATCH_UP_NANOS_PER_BYTE = 80;
+
+        public int getInFlightBytes(boolean isCatchingUp) {
+            return isCatchingUp ? Math.ceilDiv(inFlightBytes, CATCH_UP_IN_FLIGHT_DIVISOR) : inFlightBytes;
+        }
+
+        public int getCatchUpApplyBytes(long pollIntervalNanos) {
+            return Math.clamp(
+                    pollIntervalNanos / CATCH_UP_NANOS_PER_BYTE,
+                    Math.ceilDiv(applyBytes, CATCH_UP_APPLY_DIVISOR),
+                    applyBytes);
+        }
+    }
+
+    public RaftOptions withSizeLimits(SizeLimits limits) {
+        return new RaftOptions(
+                heartbeatNanos,
+                electionTimeoutNanos,
+                roundIntervalNanos,
+                commitDelayNanos,
+                diskTimeoutNanos,
+                preferredOwnerDelayNanos,
+                limits);
+    }
+
+    public RaftOptions withPreferredOwnerDelayNanos(long delayNanos) {
+        return new RaftOptions(
+                heartbeatNanos,
+                electionTimeoutNanos,
+                roundIntervalNanos,
+                commitDelayNanos,
+                diskTimeoutNanos,
+                delayNanos,
+                sizeLimits);
+    }
+}

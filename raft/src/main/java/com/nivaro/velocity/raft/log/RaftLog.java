@@ -1,0 +1,308 @@
+package com.nivaro.velocity.raft.log;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A replica's entries and their commit, apply and durability cursors.
+ *
+ * <p>The log starts after a base, the checkpoint that was recovered or installed last. Stored entries at or before the
+ * base are never used: the checkpoint may have overtaken them before their replacements were durable. Memory holds
+ * every entry that is not yet both applied and durable, and a bounded tail of the others.
+ */
+public final class RaftLog {
+    /** The result of {@link #merge}. */
+    public enum MergeResult {
+        ACCEPTED,
+        /** The batch does not continue this log. */
+        REJECTED,
+        /** The batch contradicts a committed entry. */
+        DIVERGED
+    }
+
+    private static final int INITIAL_CAPACITY = 64;
+
+    /** Counted per entry beside its payload, so that limits in bytes also bound the number of entries. */
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    public final ConfigurationHistory configurations;
+
+    private final LogStorage storage;
+    private final WriteTracker writes;
+    private final int maxTailBytes;
+    private final TreeMap<Long, Long> epochByFirstIndex = new TreeMap<>();
+    private @Nullable LogEntry[] entries = new LogEntry[INITIAL_CAPACITY];
+    private long[] writeSequences = new long[INITIAL_CAPACITY];
+    private long baseIndex;
+    private long firstMemoryIndex;
+    private long lastIndex;
+    private long lastEpoch;
+    private long durableIndex;
+    private long commitIndex;
+    private long appliedIndex;
+    private long unappliedBytes;
+    private long tailBytes;
+
+    public RaftLog(
+            LogPoint checkpoint,
+            List<LogEntry> recovered,
+            ConfigurationHistory configurations,
+            LogStorage storage,
+            WriteTracker writes,
+            int maxTailBytes) {
+        this.configurations = configurations;
+        this.storage = storage;
+        this.writes = writes;
+        this.maxTailBytes = maxTailBytes;
+        startAt(checkpoint);
+        for (LogEntry entry : recovered) {
+            if (entry.index() > baseIndex) {
+                // A lower epoch is left over from a crash between the installation of a checkpoint and resetLog.
+                if (entry.epoch() < lastEpoch) {
+                    break;
+                }
+                addToMemory(entry, 0);
+            }
+        }
+        durableIndex = lastIndex;
+        if (baseIndex > 0 && lastIndex == baseIndex) {
+            writes.recordWrite(storage.resetLog(baseIndex, lastEpoch));
+        }
+    }
+
+    public long getBaseIndex() {
+        return baseIndex;
+    }
+
+    public long getFirstMemoryIndex() {
+        return firstMemoryIndex;
+    }
+
+    public long getLastIndex() {
+        return lastIndex;
+    }
+
+    public long getDurableIndex() {
+        return durableIndex;
+    }
+
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
+    public long getAppliedIndex() {
+        return appliedIndex;
+    }
+
+    public long getUnappliedBytes() {
+        return unappliedBytes;
+    }
+
+    public LogPosition getLastPosition() {
+        return new LogPosition(lastIndex, lastEpoch);
+    }
+
+    public LogPosition getDurablePosition() {
+        return getPosition(durableIndex);
+    }
+
+    /** Returns the position of {@code index}, which is from the base to the last index. */
+    public LogPosition getPosition(long index) {
+        return new LogPosition(index, getEpoch(index));
+    }
+
+    /** Returns the last index at which this log can match one that holds {@code other}; below the base if unknown. */
+    public long findPossibleMatch(LogPosition other) {
+        long index = Math.min(other.index(), lastIndex);
+        while (index >= baseIndex && getEpoch(index) > other.epoch()) {
+            index = findEpochRun(index).getKey() - 1;
+        }
+        return index;
+    }
+
+    /** Returns this log's last entry that may match a log that holds {@code other}. */
+    public LogPosition findHint(LogPosition other) {
+        return getPosition(Math.max(commitIndex, findPossibleMatch(other)));
+    }
+
+    /** Returns entries in memory up to {@code maxIndex}: at least one, then as many as fit {@code maxBytes}. */
+    public List<LogEntry> listEntries(long firstIndex, long maxIndex, int maxBytes) {
+        List<LogEntry> result = new ArrayList<>();
+        long byteCount = 0;
+        for (long index = firstIndex; index <= maxIndex; index++) {
+            LogEntry entry = getEntry(index);
+            byteCount += entry.payload().length;
+            if (byteCount > maxBytes && index > firstIndex) {
+                break;
+            }
+            result.add(entry);
+        }
+        return result;
+    }
+
+    public void append(LogEntry entry) {
+        addToMemory(entry, writes.recordWrite(storage.appendEntry(entry)));
+    }
+
+    /** Adds the entries of {@code batch} that are new, replacing a suffix that conflicts with them. */
+    public MergeResult merge(EntryBatch batch) {
+        LogPosition previous = batch.previous();
+        if (previous.index() > lastIndex) {
+            return MergeResult.REJECTED;
+        }
+        if (conflictsWith(previous.index(), previous.epoch())) {
+            return previous.index() <= commitIndex ? MergeResult.DIVERGED : MergeResult.REJECTED;
+        }
+        for (LogEntry entry : batch.entries()) {
+            if (entry.index() <= lastIndex && conflictsWith(entry.index(), entry.epoch())) {
+                if (entry.index() <= commitIndex) {
+                    return MergeResult.DIVERGED;
+                }
+                truncateFrom(entry.index());
+            }
+            if (entry.index() > lastIndex) {
+                append(entry);
+            }
+        }
+        return MergeResult.ACCEPTED;
+    }
+
+    public void advanceDurableIndex() {
+        while (durableIndex < lastIndex && writes.isDurable(writeSequences[getSlot(durableIndex + 1)])) {
+            durableIndex++;
+        }
+    }
+
+    public void advanceCommitIndex(long index) {
+        if (index > lastIndex) {
+            throw new IllegalStateException("commitIndex=%d exceeds lastIndex=%d".formatted(index, lastIndex));
+        }
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Marks the next committed entry as applied, and returns it. */
+    public LogEntry takeNextToApply() {
+        LogEntry entry = getEntry(++appliedIndex);
+        unappliedBytes -= getSize(entry);
+        tailBytes += getSize(entry);
+        return entry;
+    }
+
+    public void trimTail() {
+        while (tailBytes > maxTailBytes && firstMemoryIndex <= Math.min(appliedIndex, durableIndex)) {
+            tailBytes -= getSize(getEntry(firstMemoryIndex));
+            entries[getSlot(firstMemoryIndex++)] = null;
+        }
+    }
+
+    /** Continues from a peer's checkpoint. Entries that follow it are kept: they may have been acknowledged. */
+    public void installCheckpoint(LogPoint point) {
+        if (point.index() < appliedIndex) {
+            throw new IllegalStateException(
+                    "checkpoint index=%d is before appliedIndex=%d".formatted(point.index(), appliedIndex));
+        }
+        if (point.index() <= lastIndex && !conflictsWith(point.index(), point.epoch())) {
+            advanceCommitIndex(point.index());
+            while (appliedIndex < point.index()) {
+                takeNextToApply();
+            }
+        } else {
+            startAt(point);
+            writes.recordWrite(storage.resetLog(point.index(), point.epoch()));
+        }
+    }
+
+    private void startAt(LogPoint point) {
+        entries = new LogEntry[INITIAL_CAPACITY];
+        writeSequences = new long[INITIAL_CAPACITY];
+        baseIndex = point.index();
+        firstMemoryIndex = baseIndex + 1;
+        lastIndex = baseIndex;
+        lastEpoch = point.epoch();
+        durableIndex = baseIndex;
+        commitIndex = baseIndex;
+        appliedIndex = baseIndex;
+        unappliedBytes = 0;
+        tailBytes = 0;
+        epochByFirstIndex.clear();
+        epochByFirstIndex.put(baseIndex, lastEpoch);
+        configurations.startAt(point);
+    }
+
+    private boolean conflictsWith(long index, long epoch) {
+        return index >= baseIndex && getEpoch(index) != epoch;
+    }
+
+    private long getEpoch(long index) {
+        if (index == lastIndex) {
+            return lastEpoch;
+        }
+        return index >= firstMemoryIndex
+                ? getEntry(index).epoch()
+                : findEpochRun(index).getValue();
+    }
+
+    private Map.Entry<Long, Long> findEpochRun(long index) {
+        return Objects.requireNonNull(epochByFirstIndex.floorEntry(index));
+    }
+
+    private void addToMemory(LogEntry entry, long writeSequence) {
+        if (entry.index() != lastIndex + 1 || entry.epoch() < lastEpoch) {
+            throw new IllegalStateException("entry index=%d epoch=%d does not follow lastIndex=%d lastEpoch=%d"
+                    .formatted(entry.index(), entry.epoch(), lastIndex, lastEpoch));
+        }
+        if (entry.index() - firstMemoryIndex == entries.length) {
+            doubleCapacity();
+        }
+        if (entry.epoch() != lastEpoch) {
+            epochByFirstIndex.put(entry.index(), entry.epoch());
+        }
+        if (entry.payload()[0] == EntryType.CONFIGURATION) {
+            configurations.addEntry(entry, appliedIndex);
+        }
+        lastIndex = entry.index();
+        lastEpoch = entry.epoch();
+        entries[getSlot(lastIndex)] = entry;
+        writeSequences[getSlot(lastIndex)] = writeSequence;
+        unappliedBytes += getSize(entry);
+    }
+
+    private void truncateFrom(long index) {
+        lastEpoch = getEpoch(index - 1);
+        while (lastIndex >= index) {
+            unappliedBytes -= getSize(getEntry(lastIndex));
+            entries[getSlot(lastIndex--)] = null;
+        }
+        durableIndex = Math.min(durableIndex, lastIndex);
+        epochByFirstIndex.tailMap(index).clear();
+        configurations.truncateFrom(index);
+    }
+
+    private void doubleCapacity() {
+        @Nullable LogEntry[] newEntries = new LogEntry[2 * entries.length];
+        long[] newSequences = new long[newEntries.length];
+        for (long index = firstMemoryIndex; index <= lastIndex; index++) {
+            int slot = (int) (index & (newEntries.length - 1));
+            newEntries[slot] = entries[getSlot(index)];
+            newSequences[slot] = writeSequences[getSlot(index)];
+        }
+        entries = newEntries;
+        writeSequences = newSequences;
+    }
+
+    private LogEntry getEntry(long index) {
+        return Objects.requireNonNull(entries[getSlot(index)]);
+    }
+
+    private int getSlot(long index) {
+        return (int) (index & (entries.length - 1));
+    }
+
+    private static int getSize(LogEntry entry) {
+        return entry.payload().length + ENTRY_OVERHEAD_BYTES;
+    }
+}

@@ -1,0 +1,27 @@
+package com.nivaro.velocity.raft.log;
+
+import com.nivaro.velocity.protocol.NodeAddress;
+import java.util.List;
+
+/**
+ * What a replica finds on disk at start. All of it is durable.
+ *
+ * @param hardState the bytes last passed to {@link LogStorage#saveHardState}; empty if none survived
+ * @param entries consecutive entries that continue the replica's checkpoint
+ * @param suspensionPeerId what the marker holds from {@link LogStorage#setSuspended}, or {@code NO_NODE}
+ */
+public record RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition, int suspensionPeerId) {
+    public RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition) {
+        this(hardState, entries, condition, NodeAddress.NO_NODE);
+    }
+
+    /** What storage can tell about the age of the disk. */
+    public enum Condition {
+        /** The marker survived, says that the replica was verified, and the disk is not behind it. */
+        VERIFIED,
+        /** The disk is consistent, but nothing shows that it is current, as after a reboot. */
+        UNVERIFIED,
+        /** The disk is empty, damaged, or behind its marker: acknowledged writes may be missing. */
+        LOST
+    }
+}

@@ -1,0 +1,4 @@
+package com.nivaro.velocity.raft.quorum;
+
+/** A node that holds a replica of the partition. */
+public record Member(int nodeId, String zone) {}

@@ -1,0 +1,147 @@
+package com.nivaro.velocity.raft.role;
+
+import com.nivaro.velocity.raft.context.ReplicaContext;
+import com.nivaro.velocity.raft.quorum.Configuration;
+import com.nivaro.velocity.raft.quorum.Membership;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides when the owner passes ownership on: at shutdown, when its disk stalls, when it leaves the voters, when a
+ * follower has a lower {@code OwnershipPenalty}, and when the preferred owner is healthy again. The owner stops
+ * proposing, answers what it has proposed, and tells the target to campaign.
+ */
+public final class Handover {
+    /** Small, because uneven ownership costs more than a handover, and any short lag restarts the delay. */
+    private static final int MAX_BACKOFF_SHIFT = 3;
+
+    private static final long UNKNOWN_OFFSET = -1;
+
+    private final ReplicaContext context;
+    private final long timeoutNanos;
+    private @Nullable FollowerProgress target;
+    private long abortNanos;
+    private long nextSignalNanos;
+    private long nextAttemptNanos;
+
+    // The preferred owner keeps up if it reaches each sampled last index within the timeout.
+    private long sampledIndex;
+    private long sampledNanos;
+    private long healthySinceNanos;
+    private long lastReturnNanos;
+    private int backoffShift;
+    private long returnOffsetNanos = UNKNOWN_OFFSET;
+
+    /** When no follower had a lower penalty. */
+    private long lastBestNanos;
+
+    public Handover(ReplicaContext context) {
+        this.context = context;
+        timeoutNanos = context.options.electionTimeoutNanos();
+    }
+
+    /** Starts a new term of ownership. The back-off is kept, since flapping spans epochs. */
+    void reset() {
+        target = null;
+        sampledIndex = 0;
+        lastBestNanos = context.activeNanos;
+        returnOffsetNanos = UNKNOWN_OFFSET;
+        healthySinceNanos = context.activeNanos;
+    }
+
+    boolean isActive() {
+        return target != null;
+    }
+
+    void update(FollowerProgress[] followers, boolean isConfigurationCommitted) {
+        long activeNanos = context.activeNanos;
+        if (target != null && activeNanos >= abortNanos) {
+            target = null;
+            nextAttemptNanos = activeNanos + (context.isShuttingDown ? 0 : 4 * timeoutNanos);
+        }
+        if (target == null && activeNanos >= nextAttemptNanos) {
+            target = selectTarget(followers, isConfigurationCommitted);
+            abortNanos = activeNanos + timeoutNanos;
+            nextSignalNanos = activeNanos;
+        }
+    }
+
+    /** Returns whether to tell {@code follower} to campaign now. */
+    boolean takeCampaignSignal(FollowerProgress follower) {
+        long lastIndex = context.log.getLastIndex();
+        if (target == null
+                || target.nodeId != follower.nodeId
+                || follower.getVerifiedMatchIndex() < lastIndex
+                || context.log.getAppliedIndex() < lastIndex
+                || context.activeNanos < nextSignalNanos) {
+            return false;
+        }
+        nextSignalNanos = context.activeNanos + context.options.heartbeatNanos();
+        return true;
+    }
+
+    private @Nullable FollowerProgress selectTarget(FollowerProgress[] followers, boolean isConfigurationCommitted) {
+        Configuration configuration = context.getConfiguration();
+        Membership membership = context.getMembership();
+        boolean isLeaving = configuration.isJoint()
+                && isConfigurationCommitted
+                && !configuration.hasRemainingVoter(context.getOwnMask());
+        boolean canReturn = !configuration.isJoint() && membership.targetVersion() >= configuration.getVersion();
+        FollowerProgress best = null;
+        for (FollowerProgress follower : followers) {
+            if (!configuration.hasRemainingVoter(follower.getMask())) {
+                continue;
+            }
+            if (follower.nodeId == membership.preferredOwnerId()
+                    && (isLeaving ? follower.canTakeOver() : canReturn && takeReturnAttempt(follower))) {
+                return follower;
+            }
+            if (follower.canTakeOver() && (best == null || isBetterTarget(follower, best))) {
+                best = follower;
+            }
+        }
+        if (best == null || !context.penalty.isOutrankedBy(best, followers)) {
+            lastBestNanos = context.activeNanos;
+        }
+        // When a third node fails, the owner can notice it before the follower has reported the same.
+        boolean isOutranked = context.activeNanos - lastBestNanos > timeoutNanos / 2;
+        boolean isOutpaced = best != null
+                && context.writes.isStalled()
+                && best.getVerifiedMatchIndex() > context.log.getDurableIndex();
+        return context.isShuttingDown || isLeaving || isOutpaced || isOutranked ? best : null;
+    }
+
+    private static boolean isBetterTarget(FollowerProgress follower, FollowerProgress other) {
+        return follower.getPenalty() == other.getPenalty()
+                ? follower.getVerifiedMatchIndex() > other.getVerifiedMatchIndex()
+                : follower.getPenalty() < other.getPenalty();
+    }
+
+    private boolean takeReturnAttempt(FollowerProgress preferred) {
+        long activeNanos = context.activeNanos;
+        if (preferred.getVerifiedMatchIndex() >= sampledIndex) {
+            sampledIndex = context.log.getLastIndex();
+            sampledNanos = activeNanos;
+        }
+        if (!preferred.canTakeOver()
+                || preferred.getPenalty() > context.penalty.getCurrentValue()
+                || activeNanos - sampledNanos > timeoutNanos / 2) {
+            returnOffsetNanos = UNKNOWN_OFFSET;
+            healthySinceNanos = activeNanos;
+            return false;
+        }
+        long delayNanos = context.options.preferredOwnerDelayNanos();
+        if (activeNanos - lastReturnNanos > delayNanos << (backoffShift + 2)) {
+            backoffShift = 0;
+        }
+        if (returnOffsetNanos == UNKNOWN_OFFSET) {
+            returnOffsetNanos = context.host.getReturnOffsetNanos();
+        }
+        if (activeNanos - healthySinceNanos < (delayNanos << backoffShift) + returnOffsetNanos) {
+            return false;
+        }
+        backoffShift = Math.min(MAX_BACKOFF_SHIFT, backoffShift + 1);
+        lastReturnNanos = activeNanos;
+        healthySinceNanos = activeNanos;
+        return true;
+    }
+}

@@ -1,0 +1,92 @@
+package com.nivaro.velocity.raft.role;
+
+import com.nivaro.velocity.raft.context.ReplicaContext;
+import com.nivaro.velocity.raft.log.RaftLog;
+import com.nivaro.velocity.raft.quorum.Configuration;
+import com.nivaro.velocity.raft.quorum.Member;
+import com.nivaro.velocity.raft.quorum.Membership;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner's steps toward the target voters: wait until the learners keep up, commit the joint configuration, commit
+ * the final one. Each step follows from the log and the map alone, so any later owner continues the change. An owner
+ * that is leaving does not take the last step; {@link Handover} passes ownership on.
+ */
+final class MembershipChange {
+    private final ReplicaContext context;
+    private final RaftLog log;
+    private long confirmedVersion;
+    private long requiredRound;
+
+    // The learners keep up if they reach a sampled commit index within half an election timeout.
+    private long sampledIndex;
+    private long sampleDeadlineNanos = -1;
+
+    MembershipChange(ReplicaContext context) {
+        this.context = context;
+        log = context.log;
+    }
+
+    /** Returns the configuration to append now, if any. The latest one and an entry of this epoch are committed. */
+    @Nullable
+    Configuration findNextConfiguration(FollowerProgress[] followers, long provenRound) {
+        Configuration current = context.getConfiguration();
+        if (current.isJoint()) {
+            return current.hasRemainingVoter(context.getOwnMask()) ? current.leaveJoint() : null;
+        }
+        Membership membership = context.getMembership();
+        if (membership.targetVersion() <= current.getVersion()) {
+            return null;
+        }
+        // A deposed owner must not put a new version on an outdated configuration: verification relies on versions.
+        if (confirmedVersion != membership.targetVersion()) {
+            confirmedVersion = membership.targetVersion();
+            requiredRound = context.rounds.requestRound();
+        }
+        if (context.activeNanos > sampleDeadlineNanos) {
+            sampledIndex = log.getCommitIndex();
+            sampleDeadlineNanos = context.activeNanos + context.options.electionTimeoutNanos() / 2;
+        }
+        if (provenRound < requiredRound || findLaggingLearner(followers) != null) {
+            return null;
+        }
+        Configuration next = current.beginChange(membership);
+        int liveMask = next.getMask(context.nodeId);
+        for (FollowerProgress follower : followers) {
+            // The quorum also knows the target, so that verification hears of the change even if this disk is lost.
+            boolean isLive = follower.isResponsive() && follower.getTargetVersion() >= next.getVersion();
+            liveMask |= isLive ? next.getMask(follower.nodeId) : 0;
+        }
+        return next.isCommitQuorum(liveMask) ? next : null;
+    }
+
+    /** Returns what the change waits for, or an empty string. */
+    String describeProgress(FollowerProgress[] followers) {
+        FollowerProgress learner = context.getMembership().targetVersion()
+                        > context.getConfiguration().getVersion()
+                ? findLaggingLearner(followers)
+                : null;
+        return learner == null
+                ? ""
+                : "moving to node %d, which has %d of %d log entries"
+                        .formatted(learner.nodeId, learner.getNeededIndex() - 1, log.getCommitIndex());
+    }
+
+    private @Nullable FollowerProgress findLaggingLearner(FollowerProgress[] followers) {
+        Membership membership = context.getMembership();
+        List<Member> targetVoters = membership.targetVoters();
+        for (FollowerProgress follower : followers) {
+            // A learner with an older map might yet act on one that tells it to delete its replica.
+            boolean isReady = follower.canTakeOver()
+                    && follower.getVerifiedMatchIndex() >= sampledIndex
+                    && follower.getTargetVersion() >= membership.targetVersion();
+            if (follower.getMask() == 0
+                    && !isReady
+                    && targetVoters.stream().anyMatch(voter -> voter.nodeId() == follower.nodeId)) {
+                return follower;
+            }
+        }
+        return null;
+    }
+}

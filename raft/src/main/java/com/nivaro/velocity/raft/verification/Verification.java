@@ -1,0 +1,278 @@
+package com.nivaro.velocity.raft.verification;
+
+import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
+
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.raft.context.ReplicaContext;
+import com.nivaro.velocity.raft.log.HardState;
+import com.nivaro.velocity.raft.log.LogPosition;
+import com.nivaro.velocity.raft.log.RaftLog;
+import com.nivaro.velocity.raft.message.Message.VerifyRequest;
+import com.nivaro.velocity.raft.message.Message.VerifyResponse;
+import com.nivaro.velocity.raft.quorum.Membership;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Proves that a replica whose disk may be old, empty or damaged has recovered everything it once acknowledged.
+ *
+ * <p>A voter needs an answer to a fresh nonce from every other voter, and a durable log at least as up to date as the best
+ * reported. Any unverified disk may be an old copy, so a lost replica counts only the answers of verified peers, and its
+ * own answer counts only once it has them all. A learner needs only the answer and the log of a confirmed owner, and a
+ * replica that stopped in {@link Suspension} only the answer of its peer. See {@code journal/disk-verification.md} and
+ * {@code journal/membership.md}.
+ */
+public final class Verification {
+    private static final String COMMAND = "`velocity node accept-data-loss`";
+
+    /** The answer of one peer that counts for the proof, and its latest report. */
+    private record Peer(VerifyResponse answer, LogPosition latestPosition, long answerNanos) {}
+
+    private final ReplicaContext context;
+    private final RaftLog log;
+    private final Map<Integer, Peer> peers = new TreeMap<>();
+
+    /** A peer that has been silent for this long is not copied from and, once data loss is accepted, not awaited. */
+    private final long answerTimeoutNanos;
+
+    /** The end of the log of an owner that has proven this replica to be a learner. */
+    private @Nullable LogPosition learnerTarget;
+
+    private long completedVersion;
+    private long fenceEpoch;
+    private long reachedEpoch;
+    private long retransmitNanos;
+    private boolean isDataLossAccepted;
+    private boolean isProven;
+
+    public Verification(ReplicaContext context) {
+        this.context = context;
+        log = context.log;
+        answerTimeoutNanos = 5 * context.options.electionTimeoutNanos();
+    }
+
+    public void receiveResponse(int peerId, VerifyResponse response) {
+        if (response.nonce() != context.incarnation || response.epoch() < fenceEpoch) {
+            return;
+        }
+        if (!context.getHardState().isLost()
+                && (response.hasFlag(VerifyResponse.CERTIFIED) || peerId == context.suspensionPeerId)) {
+            isProven = true;
+        }
+        completedVersion = Math.max(completedVersion, response.completedVersion());
+        if (response.hasFlag(VerifyResponse.LEARNER) && learnerTarget == null) {
+            learnerTarget = response.last();
+        }
+        // Any one answer per peer is a valid proof, but only as a whole. The lowest is kept, so that the target does
+        // not move under load; one that does not count is replaced, so that the peer's recovery is noticed.
+        Peer peer = peers.get(peerId);
+        VerifyResponse kept = peer == null ? response : peer.answer();
+        boolean isReplaced = !isEvidence(kept)
+                || kept.epoch() < fenceEpoch
+                || (isEvidence(response) && kept.required().isAfter(response.required()));
+        peers.put(peerId, new Peer(isReplaced ? response : kept, response.last(), context.activeNanos));
+    }
+
+    /** Returns this replica's answer to a peer's {@code nonce}, with {@code flags} and those of its own state. */
+    public VerifyResponse createResponse(long nonce, int flags) {
+        int stateFlag = context.isVerified ? VerifyResponse.VERIFIED : 0;
+        LogPosition required = log.getLastPosition();
+        if (context.getHardState().isLost()) {
+            // The answers of all verified peers bound everything that this replica has acknowledged.
+            boolean hasBound = context.getOwnMask() != 0
+                    && listSilentVoters().isEmpty()
+                    && !lacksEvidence()
+                    && !mayHaveOtherCandidates();
+            stateFlag = hasBound ? 0 : VerifyResponse.LOST;
+            for (Peer peer : hasBound ? listVoterPeers() : List.<Peer>of()) {
+                required = peer.answer().required().isAfter(required)
+                        ? peer.answer().required()
+                        : required;
+            }
+        }
+        Membership membership = context.getMembership();
+        return new VerifyResponse(
+                context.getEpoch(),
+                nonce,
+                flags | stateFlag,
+                membership.completedVersion(),
+                membership.targetVersion(),
+                log.getLastPosition(),
+                required);
+    }
+
+    /** Proceeds with the peers that are answering, even if acknowledged entries may be missing from all of them. */
+    public void acceptDataLoss() {
+        isDataLossAccepted = true;
+    }
+
+    public void recordReachedEpoch(long epoch) {
+        reachedEpoch = Math.max(reachedEpoch, epoch);
+    }
+
+    /** Returns the answering peer with the best log if that is ahead of this replica's, or {@code NO_NODE}. */
+    public int findCopySource() {
+        int bestPeerId = NO_NODE;
+        LogPosition best = log.getLastPosition();
+        for (Map.Entry<Integer, Peer> entry : peers.entrySet()) {
+            if (isAnswering(entry.getValue())
+                    && entry.getValue().latestPosition().isAfter(best)) {
+                bestPeerId = entry.getKey();
+                best = entry.getValue().latestPosition();
+            }
+        }
+        return bestPeerId;
+    }
+
+    /** Advances the proof, and returns true once it is complete and durable. */
+    public boolean poll() {
+        if (isProven) {
+            return context.isHardStateDurable();
+        }
+        if (isDataLossAccepted) {
+            peers.values().removeIf(peer -> !isAnswering(peer));
+        }
+        if (learnerTarget != null && !learnerTarget.isAfter(log.getDurablePosition())) {
+            completeProof(context.getEpoch());
+        } else if (hasVoterProof()) {
+            if (fenceEpoch == 0 && context.getEpoch() > 0 && mayHaveOtherCandidates()) {
+                startFence();
+            } else if (listVoterAnswers().stream().allMatch(answer -> answer.epoch() >= fenceEpoch)) {
+                // If entries may be lost, a new timeline skips the epochs that only silent or lost voters have seen.
+                boolean mayHaveLostEntries = !listSilentVoters().isEmpty()
+                        || lacksEvidence()
+                        || isSuperseded()
+                        || isBehind(log.getDurablePosition());
+                completeProof(
+                        mayHaveLostEntries
+                                ? Math.max(context.getEpoch(), reachedEpoch) + Timelines.EPOCHS_PER_TIMELINE
+                                : context.getEpoch());
+            }
+        }
+        if (!isProven && context.activeNanos >= retransmitNanos) {
+            sendRequests();
+        }
+        return false;
+    }
+
+    public String describeProblem() {
+        if (context.getOwnMask() == 0) {
+            return context.getOwnerNodeId() == NO_NODE
+                    ? "new replica: waiting for an owner"
+                    : "new replica: catching up with the log of node %d".formatted(context.getOwnerNodeId());
+        }
+        int sourceId = findCopySource();
+        boolean lacksSource = sourceId == NO_NODE && (isSuperseded() || isBehind(log.getLastPosition()));
+        List<Integer> silentIds = context.getConfiguration().getVoterIds().stream()
+                .filter(nodeId -> nodeId != context.nodeId
+                        && (!peers.containsKey(nodeId)
+                                || ((lacksSource || lacksEvidence()) && !isAnswering(peers.get(nodeId)))))
+                .toList();
+        if (!silentIds.isEmpty() && !(isDataLossAccepted && hasEnoughAnswers())) {
+            return ("waiting for nodes %s to verify that this disk is current; if they are permanently lost, run %s, "
+                            + "which may lose acknowledged writes")
+                    .formatted(silentIds, COMMAND);
+        }
+        if (!isDataLossAccepted && (lacksEvidence() || lacksSource)) {
+            return ("a majority of replicas have empty or damaged disks, or unverifiable ones, so acknowledged writes may be lost; "
+                            + "run %s on this node to continue from the best remaining log")
+                    .formatted(COMMAND);
+        }
+        return sourceId == NO_NODE
+                ? "verifying that this disk is current"
+                : "catching up with the log of node %d".formatted(sourceId);
+    }
+
+    private void sendRequests() {
+        retransmitNanos = context.activeNanos + context.options.heartbeatNanos();
+        VerifyRequest request = new VerifyRequest(
+                context.getEpoch(), context.incarnation, context.getHardState().certificate());
+        context.listPeerIds().forEach(peerId -> context.send(peerId, request));
+    }
+
+    /** {@code epoch} is at least the highest reported. A vote for itself stands for any vote that was forgotten. */
+    private void completeProof(long epoch) {
+        isProven = true;
+        context.saveHardState(new HardState(epoch, context.nodeId, false));
+    }
+
+    private boolean hasVoterProof() {
+        LogPosition durable = log.getDurablePosition();
+        return context.getOwnMask() != 0
+                && log.getDurableIndex() >= log.configurations.getLatestIndex()
+                && hasEnoughAnswers()
+                && (isDataLossAccepted
+                        ? listVoterPeers().stream()
+                                .noneMatch(peer -> peer.answer().required().isAfter(durable)
+                                        && peer.latestPosition().isAfter(durable))
+                        : !(lacksEvidence() || isSuperseded() || isBehind(durable)));
+    }
+
+    private boolean isBehind(LogPosition position) {
+        return listVoterAnswers().stream().anyMatch(answer -> answer.required().isAfter(position));
+    }
+
+    /** During a change, a voter of the previous or next configuration may hold a forgotten vote or acknowledgement. */
+    private boolean mayHaveOtherCandidates() {
+        long version = context.getConfiguration().getVersion();
+        Membership membership = context.getMembership();
+        return membership.completedVersion() != version
+                || membership.targetVersion() != version
+                || listVoterAnswers().stream()
+                        .anyMatch(answer -> answer.completedVersion() != version || answer.targetVersion() != version);
+    }
+
+    /**
+     * Asks again in the next epoch, the last in which this replica can have voted. A voter that answers in it accepts
+     * no entry of an earlier epoch, so no forgotten acknowledgement can still complete a quorum.
+     */
+    private void startFence() {
+        fenceEpoch = context.getEpoch() + 1;
+        retransmitNanos = context.activeNanos;
+        context.saveHardState(context.getHardState().withEpoch(fenceEpoch));
+    }
+
+    /** Replicas are deleted after a completed change, so the voters of an earlier configuration prove nothing. */
+    private boolean isSuperseded() {
+        return context.getConfiguration()
+                .isSupersededBy(
+                        Math.max(completedVersion, context.getMembership().completedVersion()));
+    }
+
+    private boolean isAnswering(Peer peer) {
+        return peer.answerNanos() >= context.activeNanos - answerTimeoutNanos;
+    }
+
+    private boolean hasEnoughAnswers() {
+        return listSilentVoters().isEmpty() || (isDataLossAccepted && context.activeNanos >= answerTimeoutNanos);
+    }
+
+    private List<Integer> listSilentVoters() {
+        return context.getConfiguration().getVoterIds().stream()
+                .filter(nodeId -> nodeId != context.nodeId && !peers.containsKey(nodeId))
+                .toList();
+    }
+
+    private List<Peer> listVoterPeers() {
+        return peers.entrySet().stream()
+                .filter(entry -> context.getConfiguration().getMask(entry.getKey()) != 0)
+                .map(Map.Entry::getValue)
+                .toList();
+    }
+
+    private List<VerifyResponse> listVoterAnswers() {
+        return listVoterPeers().stream().map(Peer::answer).toList();
+    }
+
+    private boolean lacksEvidence() {
+        return !listVoterAnswers().stream().allMatch(this::isEvidence);
+    }
+
+    private boolean isEvidence(VerifyResponse answer) {
+        return context.getHardState().isLost()
+                ? answer.hasFlag(VerifyResponse.VERIFIED)
+                : !answer.hasFlag(VerifyResponse.LOST);
+    }
+}

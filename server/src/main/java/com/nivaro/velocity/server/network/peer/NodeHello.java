@@ -1,0 +1,111 @@
+package com.nivaro.velocity.server.network.peer;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.network.ClusterView;
+import java.util.Arrays;
+import java.util.function.Consumer;
+
+/**
+ * The handshake between two nodes. {@link Hello} is followed by the sender's id, the id of the node it expects, its
+ * cluster fingerprint and its founder checksum. The answer is a response to request id 0.
+ */
+public final class NodeHello {
+    public static final int MAX_FRAME_BYTES = 1024;
+
+    private final NodeConfig config;
+    private final byte[] fingerprint;
+    private final ClusterView view;
+
+    /** For a node that has no metadata yet. */
+    public NodeHello(NodeConfig config, byte[] fingerprint) {
+        this(config, fingerprint, new ClusterView(config.createInitialMetadata(), config));
+    }
+
+    public NodeHello(NodeConfig config, byte[] fingerprint, ClusterView view) {
+        this.view = view;
+        this.config = config;
+        this.fingerprint = fingerprint;
+    }
+
+    public ByteWriter createFrame(Hello hello, int targetNodeId) {
+        return createFrame(hello, targetNodeId, _ -> {});
+    }
+
+    /** As {@link #createFrame(Hello, int)}, with a request at the end of the frame. */
+    public ByteWriter createFrame(Hello hello, int targetNodeId, Consumer<ByteWriter> requestEncoder) {
+        ByteWriter writer = new ByteWriter();
+        int prefixOffset = FrameType.HELLO.beginFrame(writer);
+        hello.write(writer);
+        writer.writeVarLong(config.nodeId()).writeVarLong(targetNodeId).writeSizedBytes(fingerprint);
+        requestEncoder.accept(writer.writeInt(computeFounderChecksum()));
+        writer.endLengthPrefix(prefixOffset);
+        return writer;
+    }
+
+    /** Throws {@link MalformedDataException}, with the other node's reason, unless {@code answer} accepts. */
+    public static void requireAcceptance(ByteReader answer) {
+        try {
+            Responses.readHelloAnswer(answer);
+        } catch (VelocityException refusal) {
+            throw new MalformedDataException("refused: " + refusal.getMessage());
+        }
+    }
+
+    public static ByteWriter createAcceptance() {
+        ByteWriter writer = new ByteWriter();
+        writer.endLengthPrefix(Responses.beginAnswer(writer, 0));
+        return writer;
+    }
+
+    /** Reads what follows {@link Hello} and returns the sender's id, if it has this cluster's settings. */
+    public int verifyCluster(ByteReader frame) {
+        int senderId = frame.readVarInt();
+        int targetId = frame.readVarInt();
+        if (!Arrays.equals(frame.readSizedBytes(), fingerprint)) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "nodes %d and %d differ in cluster_id, partition_count or secret_file"
+                            .formatted(senderId, config.nodeId()));
+        }
+        if (targetId != config.nodeId() || senderId == targetId) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "node %d expected node %d at the address of node %d"
+                            .formatted(senderId, targetId, config.nodeId()));
+        }
+        return senderId;
+    }
+
+    /** As {@link #verifyCluster}, and requires that the sender is a member. */
+    public int verifySender(Hello.Role role, ByteReader frame) {
+        int senderId = verifyCluster(frame);
+        if (view.getLayout().findNode(senderId) == null) {
+            throw new VelocityException(
+                    ErrorCode.NOT_FOUND,
+                    view.getState().removedNodeIds().contains(senderId)
+                            ? "node %d has been removed from the cluster".formatted(senderId)
+                            : "node %d is not in the cluster; add it with `velocity node add`".formatted(senderId));
+        }
+        if (frame.readInt() != computeFounderChecksum() && role != Hello.Role.METADATA_COPY) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    ("nodes %d and %d differ in the node ids, zones or schema that they first started with, or stem from different runs of `velocity cluster init`; "
+                                    + "correct the configuration of the wrong node, and empty its data_directory")
+                            .formatted(senderId, config.nodeId()));
+        }
+        return senderId;
+    }
+
+    private int computeFounderChecksum() {
+        return view.getState().founderChecksum()
+                ^ Long.hashCode(view.getSchema().getFirstVersion().getFingerprint());
+    }
+}

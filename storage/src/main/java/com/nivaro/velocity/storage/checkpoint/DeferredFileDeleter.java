@@ -1,0 +1,105 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.FileShrinker;
+import com.nivaro.velocity.storage.file.Pacer;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.UUID;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Deletes files in the background at a limited rate, because freeing gigabytes at once delays the WAL's fsync
+ * ({@code journal/library-review.md}). Thread-safe.
+ */
+final class DeferredFileDeleter implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DeferredFileDeleter.class);
+
+    private final Path directory;
+    private final Pacer pacer;
+
+    /** A queued pass deletes everything that was discarded before it starts, so one is enough. */
+    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new ArrayBlockingQueue<>(1),
+            Thread.ofPlatform().name("trash").daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+
+    /** Starts deleting what an earlier process left in {@code directory}. */
+    DeferredFileDeleter(Path directory, Pacer pacer) throws IOException {
+        this.directory = Files.createDirectories(directory);
+        this.pacer = pacer;
+        executor.execute(this::deleteContent);
+    }
+
+    /**
+     * Removes {@code path}, if it exists, from its parent at once. Its files are truncated later unless they have another
+     * hard link, so a reader that still has one open can reach an early end of file.
+     */
+    void discardPath(Path path) throws IOException {
+        try {
+            Files.move(path, directory.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
+            executor.execute(this::deleteContent);
+        } catch (IOException absentOrDiskFull) {
+            Directories.deleteRecursively(path);
+        }
+    }
+
+    /** Leaves the remaining files to the next process. */
+    @Override
+    public void close() {
+        executor.shutdownNow();
+        executor.close();
+    }
+
+    private void deleteContent() {
+        try {
+            for (Path child : Directories.listChildren(directory)) {
+                deleteTree(child);
+            }
+        } catch (IOException failure) {
+            logFailure(directory, failure);
+        }
+    }
+
+    /** A failure leaves the path for the next pass, and does not keep the others from being deleted. */
+    private void deleteTree(Path path) {
+        if (executor.isShutdown()) {
+            return;
+        }
+        try {
+            if (Files.isDirectory(path, LinkOption.NOFOLLOW_LINKS)) {
+                Directories.listChildren(path).forEach(this::deleteTree);
+            } else if (Files.isRegularFile(path, LinkOption.NOFOLLOW_LINKS)
+                    && Files.getAttribute(path, "unix:nlink").equals(1)) {
+                deleteInSteps(path);
+            }
+            Files.deleteIfExists(path);
+        } catch (IOException failure) {
+            logFailure(path, failure);
+        }
+    }
+
+    private void deleteInSteps(Path path) throws IOException {
+        for (long byteCount = Files.size(path); byteCount > 0; byteCount = FileShrinker.shrinkFile(path)) {
+            pacer.acquireBytes(Math.min(byteCount, FileShrinker.STEP_BYTES));
+        }
+    }
+
+    private void logFailure(Path path, IOException failure) {
+        if (!executor.isShutdown() && !(failure instanceof NoSuchFileException)) {
+            LOGGER.warn("Cannot delete {}: {}", path, failure.toString());
+        }
+    }
+}

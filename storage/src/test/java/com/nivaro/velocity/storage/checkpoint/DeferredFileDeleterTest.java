@@ -1,0 +1,75 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.FileShrinker;
+import com.nivaro.velocity.storage.file.Pacer;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(60)
+class DeferredFileDeleterTest {
+    private static final long FILE_BYTES = 3 * FileShrinker.STEP_BYTES + 1;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void shrinksAFileInPacedStepsAndResumesAfterARestart() throws Exception {
+        Path file = createStoreFile();
+        try (var content = new RandomAccessFile(file.toFile(), "r")) {
+            // At one byte per second, only the first step is due.
+            try (var trash = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(1))) {
+                trash.discardPath(directory.resolve("store"));
+                assertThat(directory.resolve("store")).doesNotExist();
+                while (content.length() == FILE_BYTES) {
+                    Thread.sleep(1);
+                }
+            }
+            assertThat(content.length()).isEqualTo(FILE_BYTES - FileShrinker.STEP_BYTES);
+        }
+
+        var pacer = new Pacer(Long.MAX_VALUE);
+        try (var _ = new DeferredFileDeleter(directory.resolve("trash"), pacer)) {
+            waitUntilTrashIsEmpty();
+        }
+        assertThat(pacer.getAcquiredBytes()).isEqualTo(FILE_BYTES - FileShrinker.STEP_BYTES);
+    }
+
+    @Test
+    void keepsTheContentOfAFileWithAnotherLink() throws Exception {
+        Path file = createStoreFile();
+        Path hardLink = Files.createLink(directory.resolve("snapshot.sst"), file);
+        Path unrelated = Files.copy(file, directory.resolve("unrelated.sst"));
+        Files.createSymbolicLink(file.resolveSibling("symbolic.sst"), unrelated);
+
+        try (var trash = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(Long.MAX_VALUE))) {
+            trash.discardPath(directory.resolve("absent"));
+            trash.discardPath(directory.resolve("store"));
+            waitUntilTrashIsEmpty();
+        }
+
+        assertThat(hardLink).hasSize(FILE_BYTES);
+        assertThat(unrelated).hasSize(FILE_BYTES);
+    }
+
+    private Path createStoreFile() throws IOException {
+        Path file = Files.createDirectories(directory.resolve("store/records")).resolve("1.sst");
+        try (var content = new RandomAccessFile(file.toFile(), "rw")) {
+            content.setLength(FILE_BYTES);
+        }
+        return file;
+    }
+
+    private void waitUntilTrashIsEmpty() throws IOException, InterruptedException {
+        while (!Directories.listChildren(directory.resolve("trash")).isEmpty()) {
+            Thread.sleep(1);
+        }
+    }
+}

@@ -1,0 +1,10 @@
+package com.nivaro.velocity.testkit.report;
+
+/**
+ * What clients observed between two calls of {@code LoadRun#finishInterval}.
+ *
+ * @param longestGapMs the longest time in which some partition acknowledged no authorization
+ * @param lateCount requests of all kinds that ended after their latency limit or failed
+ * @param errorCount requests that failed
+ */
+public record LoadInterval(double longestGapMs, long lateCount, long errorCount) {}

@@ -1,0 +1,131 @@
+package com.nivaro.velocity.testkit.report;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.testkit.workload.Workload;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.concurrent.atomic.LongAdder;
+
+/** The measurements of one client zone. A request belongs to the second in which it was due. Thread-safe. */
+public final class ZoneMetrics {
+    static final long MAX_SEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
+
+    private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final long measurementStartNanos;
+    private final long surgeEndNanos;
+    private final long failureLatencyNanos;
+    private final int unmeasuredSecondCount;
+    private final Map<Series, SeriesRecorder> recorders = new EnumMap<>(Series.class);
+    private final Map<ErrorCode, LongAdder> measuredErrorCounts = new EnumMap<>(ErrorCode.class);
+    private final AtomicLongArray authorizationCountBySecond;
+    private final AtomicLongArray lateCountBySecond;
+    private final LongAdder measuredFailedAuthorizationCount = new LongAdder();
+    private final LongAdder surgeAnswerCount = new LongAdder();
+    private final LongAdder errorCount = new LongAdder();
+    private final LongAdder pendingCount = new LongAdder();
+
+    public ZoneMetrics(Workload workload) {
+        measurementStartNanos = workload.getMeasurementStartNanos();
+        surgeEndNanos = workload.getSurgeEndNanos();
+        long limitNanos = workload.latencyLimit().toNanos();
+        long refundLimitNanos = workload.refundLatencyLimit().toNanos();
+        failureLatencyNanos = Math.max(workload.timeout().toNanos(), Math.max(limitNanos, refundLimitNanos) + 1);
+        for (Series series : Series.values()) {
+            long seriesLimitNanos = switch (series) {
+                case REFUND -> refundLimitNanos;
+                case CARD_STALENESS, MERCHANT_STALENESS ->
+                    workload.maxStaleness().toNanos();
+                case SEND_DELAY -> MAX_SEND_DELAY_NANOS;
+                default -> limitNanos;
+            };
+            recorders.put(series, new SeriesRecorder(measurementStartNanos, seriesLimitNanos));
+        }
+        for (ErrorCode code : ErrorCode.values()) {
+            measuredErrorCounts.put(code, new LongAdder());
+        }
+        unmeasuredSecondCount = (int) Math.ceilDiv(measurementStartNanos, SECOND_NANOS);
+        int secondCount = getSecondIndex(workload.getEndNanos() - 1) + 1;
+        authorizationCountBySecond = new AtomicLongArray(secondCount);
+        lateCountBySecond = new AtomicLongArray(secondCount);
+    }
+
+    public void recordSend(Series series, long intendedNanos, long sentNanos) {
+        pendingCount.increment();
+        getRecorder(Series.SEND_DELAY).recordValue(intendedNanos, sentNanos - intendedNanos);
+        if (series.isAuthorization()) {
+            authorizationCountBySecond.incrementAndGet(getSecondIndex(intendedNanos));
+        }
+    }
+
+    public void recordAcknowledgement(long receivedNanos) {
+        // Without a short circuit, the start of the measurement takes no new branch that would deoptimize this code.
+        if (Long.compareUnsigned(receivedNanos - measurementStartNanos, surgeEndNanos - measurementStartNanos) < 0) {
+            surgeAnswerCount.increment();
+        }
+    }
+
+    /** Ends a request. Everything that its callback wrote before is visible once {@link #getPendingCount} is 0. */
+    public void recordAnswer(Series series, long intendedNanos, long receivedNanos) {
+        boolean isLate = getRecorder(series).recordValue(intendedNanos, receivedNanos - intendedNanos);
+        if (isLate && series.isAuthorization()) {
+            lateCountBySecond.incrementAndGet(getSecondIndex(intendedNanos));
+        }
+        pendingCount.decrement();
+    }
+
+    /** Ends a request that failed. It counts as at least a timeout, so a fast refusal improves no percentile. */
+    public void recordError(Series series, ErrorCode code, long intendedNanos, long receivedNanos) {
+        errorCount.increment();
+        if (intendedNanos >= measurementStartNanos) {
+            getMeasuredErrorCount(code).increment();
+            measuredFailedAuthorizationCount.add(series.isAuthorization() ? 1 : 0);
+        }
+        recordAnswer(series, intendedNanos, Math.max(receivedNanos, intendedNanos + failureLatencyNanos));
+    }
+
+    public SeriesRecorder getRecorder(Series series) {
+        return Objects.requireNonNull(recorders.get(series));
+    }
+
+    public LongAdder getMeasuredErrorCount(ErrorCode code) {
+        return Objects.requireNonNull(measuredErrorCounts.get(code));
+    }
+
+    public long getMeasuredFailedAuthorizationCount() {
+        return measuredFailedAuthorizationCount.sum();
+    }
+
+    public long getSurgeAnswerCount() {
+        return surgeAnswerCount.sum();
+    }
+
+    public long getErrorCount() {
+        return errorCount.sum();
+    }
+
+    public long getPendingCount() {
+        return pendingCount.sum();
+    }
+
+    /** Returns the authorizations that were due in {@code second}, which is negative before the measurement. */
+    public long getAuthorizationCount(int second) {
+        return getAtSecond(authorizationCountBySecond, second);
+    }
+
+    public long getLateCount(int second) {
+        return getAtSecond(lateCountBySecond, second);
+    }
+
+    private long getAtSecond(AtomicLongArray counts, int second) {
+        int index = second + unmeasuredSecondCount;
+        return index < counts.length() ? counts.get(index) : 0;
+    }
+
+    private int getSecondIndex(long intendedNanos) {
+        return (int) ((intendedNanos - measurementStartNanos + unmeasuredSecondCount * SECOND_NANOS) / SECOND_NANOS);
+    }
+}

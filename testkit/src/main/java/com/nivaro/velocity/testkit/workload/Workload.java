@@ -1,0 +1,132 @@
+package com.nivaro.velocity.testkit.workload;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The parameters of a run. {@code workloads/peak.yaml} describes each and holds the defaults. */
+public record Workload(
+        long seed,
+        double rate,
+        Duration rampUp,
+        Duration warmup,
+        Duration duration,
+        Duration surgeDuration,
+        double surgeFactor,
+        int connectionCount,
+        int sendersPerZone,
+        Duration timeout,
+        int maxInFlight,
+        int cardCount,
+        double cardSkew,
+        int merchantCount,
+        double merchantSkew,
+        double hotMerchantShare,
+        boolean timeOrderedIds,
+        int amountMedian,
+        double amountSigma,
+        String extraFields,
+        double unusualValueShare,
+        Duration maxEventAge,
+        double lateEventShare,
+        Duration maxLateEventAge,
+        double excludeCurrentShare,
+        double retryShare,
+        Duration maxRetryDelay,
+        int burstCardCount,
+        double burstRate,
+        Duration burstDuration,
+        double cardReadRatio,
+        double merchantReadRatio,
+        double tokenReadShare,
+        double staleReadShare,
+        Duration maxStaleness,
+        double refundRatio,
+        double partialRefundShare,
+        double racingRefundShare,
+        double replayedRefundShare,
+        double oldRefundShare,
+        Duration latencyLimit,
+        Duration refundLatencyLimit,
+        Duration window,
+        double verifiedRate,
+        Duration maxClockSkew,
+        Duration auditTimeout) {
+    private static final long MAX_COUNT = 1_000_000_000;
+    private static final long MAX_MILLIS = Duration.ofDays(7).toMillis();
+
+    public Workload {
+        requireRange("rate", rate, 1, MAX_COUNT);
+        requireRange("ramp_up in ms", rampUp.toMillis(), 0, MAX_MILLIS);
+        requireRange("warmup in ms", warmup.toMillis(), 0, MAX_MILLIS);
+        requireRange("duration in ms", duration.toMillis(), 1, MAX_MILLIS);
+        requireRange("surge_duration in ms", surgeDuration.toMillis(), 0, duration.toMillis());
+        requireRange("surge_duration in ms beyond whole seconds", surgeDuration.toMillisPart(), 0, 0);
+        requireRange("surge_factor", surgeFactor, 1, 100);
+        requireRange("connection_count", connectionCount, 1, 100_000);
+        requireRange("senders_per_zone", sendersPerZone, 1, 64);
+        requireRange("timeout in ms", timeout.toMillis(), 1, MAX_MILLIS);
+        requireRange("max_in_flight", maxInFlight, 1, MAX_COUNT);
+        requireRange("card_count", cardCount, 1, MAX_COUNT);
+        requireRange("card_skew", cardSkew, 0, 10);
+        requireRange("merchant_count", merchantCount, 2, MAX_COUNT);
+        requireRange("merchant_skew", merchantSkew, 0, 10);
+        requireRange("hot_merchant_share", hotMerchantShare, 0, 1);
+        requireRange("amount_median", amountMedian, 1, MAX_COUNT);
+        requireRange("amount_sigma", amountSigma, 0, 10);
+        ExtraFields.parseFields(extraFields);
+        requireRange("unusual_value_share", unusualValueShare, 0, 1);
+        requireRange("max_event_age in ms", maxEventAge.toMillis(), 0, MAX_MILLIS);
+        requireRange("late_event_share", lateEventShare, 0, 1);
+        requireRange("max_late_event_age in ms", maxLateEventAge.toMillis(), 0, MAX_MILLIS);
+        requireRange("exclude_current_share", excludeCurrentShare, 0, 1);
+        requireRange("retry_share", retryShare, 0, 1);
+        requireRange("max_retry_delay in ms", maxRetryDelay.toMillis(), 0, 60_000);
+        requireRange("burst_card_count", burstCardCount, 0, 1000);
+        requireRange("burst_rate", burstRate, 1, MAX_COUNT);
+        requireRange("burst_duration in ms", burstDuration.toMillis(), 1000, MAX_MILLIS);
+        requireRange("card_read_ratio", cardReadRatio, 0, 1000);
+        requireRange("merchant_read_ratio", merchantReadRatio, 0, 1000);
+        requireRange("token_read_share", tokenReadShare, 0, 1);
+        requireRange("token_read_share + stale_read_share", tokenReadShare + staleReadShare, 0, 1);
+        requireRange("stale_read_share", staleReadShare, 0, 1);
+        requireRange("max_staleness in ms", maxStaleness.toMillis(), 0, MAX_MILLIS);
+        requireRange("refund_ratio", refundRatio, 0, 1000);
+        requireRange("partial_refund_share", partialRefundShare, 0, 1);
+        requireRange("racing_refund_share", racingRefundShare, 0, 1);
+        requireRange("replayed_refund_share", replayedRefundShare, 0, 1);
+        requireRange("old_refund_share", oldRefundShare, 0, 1);
+        requireRange("window in ms", window.toMillis(), 1, MAX_MILLIS);
+        requireRange("verified_rate", verifiedRate, 1, MAX_COUNT);
+    }
+
+    /**
+     * Reads a workload, and throws {@link IllegalArgumentException} naming an unknown or invalid parameter.
+     *
+     * @param file null for the defaults alone
+     * @param overrides values by parameter name, which take precedence over the file
+     */
+    public static Workload load(@Nullable Path file, Map<String, String> overrides) {
+        return WorkloadReader.readWorkload(file, overrides);
+    }
+
+    public long getMeasurementStartNanos() {
+        return rampUp.plus(warmup).toNanos();
+    }
+
+    public long getSurgeEndNanos() {
+        return getMeasurementStartNanos() + surgeDuration.toNanos();
+    }
+
+    public long getEndNanos() {
+        return getMeasurementStartNanos() + duration.toNanos();
+    }
+
+    private static void requireRange(String name, Number value, long minimum, long maximum) {
+        if (!(value.doubleValue() >= (double) minimum && value.doubleValue() <= (double) maximum)) {
+            throw new IllegalArgumentException(
+                    "workload parameter %s is %s, outside %d to %d".formatted(name, value, minimum, maximum));
+        }
+    }
+}
