@@ -116,8 +116,6 @@ final class SchemaCommandsTest {
         }
         runCommand("checkpoint", source).getOutput();
         runCommand("cluster stop", source).getOutput();
-        runCommand("cluster start", source).getOutput();
-        cluster.stopNode(2);
         cluster.wipeData(2);
         runCommand("cluster start", source).getOutput();
         runCommand("node add --count 1", source).getOutput();

@@ -140,7 +140,8 @@ abstract class SchemaChangeCommand extends ClientCommand {
 
     /** Returns a report from after every partition finished, which therefore reflects all their deltas. */
     private static SchemaState waitForVersion(VelocityClient client, long version, boolean backfills) {
-        long nextReportNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
+        long startNanos = System.nanoTime();
+        long nextReportNanos = startNanos + PROGRESS_INTERVAL.toNanos();
         boolean wasFinished = false;
         while (true) {
             String activity;
@@ -164,7 +165,9 @@ abstract class SchemaChangeCommand extends ClientCommand {
                 System.err.println(activity);
                 nextReportNanos = System.nanoTime() + PROGRESS_INTERVAL.toNanos();
             }
-            LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+            // Each poll copies the metadata, so a long backfill is polled less often.
+            long elapsedNanos = System.nanoTime() - startNanos;
+            LockSupport.parkNanos(Math.clamp(elapsedNanos / 20, POLL_INTERVAL.toNanos(), PROGRESS_INTERVAL.toNanos()));
         }
     }
 }

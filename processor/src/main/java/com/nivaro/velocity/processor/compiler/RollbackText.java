@@ -22,11 +22,15 @@ public final class RollbackText {
     /**
      * Returns {@code earlierText} if it can follow {@code latest}. Otherwise it adds what no version can take back:
      * newer streams, fields and parameters, wider ranges, and a shorter retention that has taken effect.
+     *
+     * @throws SchemaException if {@code earlierText} has a mistake that release 0.1.0 accepted
      */
     public static String createText(String earlierText, String latestText, Schema latest) {
         if (canFollow(earlierText, latest)) {
             return earlierText;
         }
+        // Rewriting the text could hide such a mistake.
+        Schema.parse(earlierText, "the earlier version");
         Node root = parseYaml(earlierText);
         Node latestRoot = parseYaml(latestText);
         for (NodeTuple latestStream : listMembers(findValue(latestRoot, "streams"))) {
