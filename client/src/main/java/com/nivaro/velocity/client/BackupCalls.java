@@ -113,9 +113,13 @@ final class BackupCalls {
         }
         if (!emptyPartitions.isEmpty()) {
             throw new VelocityException(
-                    ErrorCode.RESTORE_NOT_ACCEPTED,
-                    "partitions %s started empty, because none of their nodes was restored; restore every node again"
-                            .formatted(emptyPartitions));
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    ("the restore is accepted in %s of %s partitions, but partitions %s have no data of the backup, because"
+                                    + " none of their nodes was restored; restore every node again")
+                            .formatted(
+                                    millisByPartition.size() - emptyPartitions.size(),
+                                    millisByPartition.size(),
+                                    emptyPartitions));
         }
         return Optional.of(Instant.ofEpochMilli(Collections.min(millisByPartition)));
     }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -54,6 +55,17 @@ class OperatorOutcomeTest extends FakeClusterFixture {
             }
         });
         assertFailure(result, ErrorCode.OUTCOME_UNKNOWN, "in at least 1 of");
+    }
+
+    @Test
+    void reportsAcceptedPartitionsWhenAnotherWasNotRestored() {
+        assertFailure(
+                startCommand(
+                        "accept-restore",
+                        request -> request.answer(writer -> writer.writeVarLong(request.partition() == 2 ? 0 : 1))),
+                ErrorCode.OUTCOME_UNKNOWN,
+                "accepted in 5 of 6 partitions",
+                "partitions [2]");
     }
 
     private CompletableFuture<?> startCommand(String command, Consumer<FakeRequest> handler) {
