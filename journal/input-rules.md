@@ -41,4 +41,9 @@ New outcomes are stored without quotes. Those that 0.1.0 stored as `"r1"` are in
 | Bind and look up in parallel | A request that is then refused has bound a key |
 | Look up in the client, before binding (chosen) | One more linearizable read for each decision on an event or a key, and a third partition that must be available. Guarded appends are not affected. The cost was not measured |
 
-A cluster that is known to have no data of 0.1.0 could skip the read, but clients are not told that.
+At first every decision made that read. Now the schema that nodes send says for each stream whether 0.1.0 created it, and other streams skip the read.
+The flag needed no new stored field: exactly those streams have SipHash in the compiled schema, which checkpoints and backups hold. A node of 0.1.0 sends no flag,
+and the client then looks up.
+
+A key that the caller gives with quotes is still looked up on every stream. A Java client of 0.1.0 can store it unchanged on a new cluster too, and the
+same request would run again once that client is upgraded. Refusing quoted keys in the nodes would close this without a read, but would break those clients.

@@ -156,7 +156,7 @@ final class ConnectionPool {
         if (version >= cluster.getSchema().version()) {
             SchemaDescriptor schema = SchemaDescriptor.read(frame);
             cluster.updateHashings(StreamHashing.readAll(frame), version);
-            cluster.updateSchema(schema.readDefaults(frame));
+            cluster.updateSchema(schema.readTrailer(frame));
         }
         return version;
     }

@@ -31,6 +31,9 @@ final class DecisionCalls {
         StreamCodec stream = call.cluster().getStream(streamName);
         String unquotedKey = IdempotencyKeys.removeQuotes(request.getIdempotencyKey());
         Supplier<CompletableFuture<DecisionResult>> unquoted = prepareDecision(call, stream, request, unquotedKey);
+        if (!needsLookup(stream, request.getIdempotencyKey())) {
+            return unquoted.get();
+        }
         return findStoredSpelling(call, stream, request.getIdempotencyKey(), ReadOptions.DEFAULTS)
                 .thenCompose(key ->
                         (key.equals(unquotedKey) ? unquoted : prepareDecision(call, stream, request, key)).get());
@@ -97,9 +100,17 @@ final class DecisionCalls {
             Call call, String streamName, String decisionName, String idempotencyKey, ReadOptions options) {
         StreamCodec stream = call.cluster().getStream(streamName);
         stream.getDecisionIndex(decisionName);
-        return findStoredSpelling(call, stream, idempotencyKey, options)
-                .thenCompose(key -> findStoredOutcome(call, stream, key, options))
-                .thenApply(found -> found.filter(outcome -> outcome.decision().equals(decisionName)));
+        CompletableFuture<Optional<DecisionResult>> stored = needsLookup(stream, idempotencyKey)
+                ? findStoredSpelling(call, stream, idempotencyKey, options)
+                        .thenCompose(key -> findStoredOutcome(call, stream, key, options))
+                : findStoredOutcome(call, stream, idempotencyKey, options);
+        return stored.thenApply(
+                found -> found.filter(outcome -> outcome.decision().equals(decisionName)));
+    }
+
+    /** A quoted {@code key} is looked up on every stream, because a Java client of 0.1.0 may have sent it unchanged. */
+    private static boolean needsLookup(StreamCodec stream, String key) {
+        return stream.mayHaveQuotedKeys() || IdempotencyKeys.isQuoted(key);
     }
 
     /**

@@ -55,6 +55,10 @@ final class StreamCodec {
         return id;
     }
 
+    boolean mayHaveQuotedKeys() {
+        return current.descriptor.mayHaveQuotedKeys();
+    }
+
     FieldCodec getFields() {
         return current.fields;
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -96,6 +97,22 @@ class DecisionTest extends FakeClusterFixture {
         client.decideAsync(
                 STREAM, DecisionRequest.of("refund", givenKey, "4000").with("amount", 5));
         assertThat(boundKey.get()).isEqualTo(expectedKey);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"r1, BIND", "\"r1\", READ_BINDING"})
+    void looksUpOnlyAQuotedKeyOnANewStream(String key, FrameType expectedFirstType) throws Exception {
+        SchemaDescriptor.Stream old = FakeCluster.SCHEMA.streams().get(0);
+        SchemaDescriptor schema = new SchemaDescriptor(
+                1,
+                List.of(new SchemaDescriptor.Stream(
+                        STREAM, old.fields(), old.keys(), old.stateFields(), old.decisions(), false)));
+        List.of(1, 2, 3).forEach(nodeId -> cluster.getNode(nodeId).schema = schema);
+        replaceClient(cluster.createBuilder());
+        CompletableFuture<FrameType> firstType = new CompletableFuture<>();
+        cluster.handler = request -> firstType.complete(request.type());
+        client.decideAsync(STREAM, DecisionRequest.of("refund", key, "4000").with("amount", 5));
+        assertThat(firstType.get()).isEqualTo(expectedFirstType);
     }
 
     @Test

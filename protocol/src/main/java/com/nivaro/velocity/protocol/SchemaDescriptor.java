@@ -112,9 +112,24 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         }
     }
 
-    /** A stream of events. The first of {@code keys} is the primary key. */
+    /**
+     * A stream of events. The first of {@code keys} is the primary key.
+     *
+     * @param mayHaveQuotedKeys false if the stream is known to be newer than release 0.1.0, which stored outcomes under
+     *     idempotency keys with quotes
+     */
     public record Stream(
-            String name, List<Field> fields, List<Key> keys, List<Field> stateFields, List<Decision> decisions) {
+            String name,
+            List<Field> fields,
+            List<Key> keys,
+            List<Field> stateFields,
+            List<Decision> decisions,
+            boolean mayHaveQuotedKeys) {
+        public Stream(
+                String name, List<Field> fields, List<Key> keys, List<Field> stateFields, List<Decision> decisions) {
+            this(name, fields, keys, stateFields, decisions, true);
+        }
+
         static Stream read(ByteReader reader) {
             Stream stream = new Stream(
                     reader.readString(),
@@ -151,7 +166,7 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         writer.writeVarLong(version).writeList(streams, Stream::write);
     }
 
-    /** Returns whether requests are encoded alike for both. Defaults take no part, and a node of 0.1.0 sends none. */
+    /** Returns whether requests are encoded alike for both. The trailer takes no part, and a node of 0.1.0 sends none. */
     public boolean hasSameEncoding(SchemaDescriptor other) {
         ByteWriter bytes = new ByteWriter();
         ByteWriter otherBytes = new ByteWriter();
@@ -160,9 +175,10 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         return Arrays.equals(bytes.toByteArray(), otherBytes.toByteArray());
     }
 
-    /** Writes each {@link Field#defaultText}. They end a frame, where a client of release 0.1.0 ignores them. */
-    public void writeDefaults(ByteWriter writer) {
+    /** Writes what release 0.1.0 lacked. It ends a frame, where a client of that release ignores it. */
+    public void writeTrailer(ByteWriter writer) {
         for (Stream stream : streams) {
+            writer.writeBoolean(stream.mayHaveQuotedKeys);
             for (Field field : stream.fields) {
                 writer.writeBoolean(field.defaultText != null);
                 if (field.defaultText != null) {
@@ -172,18 +188,24 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         }
     }
 
-    /** Returns this descriptor with the output of {@link #writeDefaults}, if the frame has it. */
-    public SchemaDescriptor readDefaults(ByteReader reader) {
+    /** Returns this descriptor with the output of {@link #writeTrailer}, if the frame has it. */
+    public SchemaDescriptor readTrailer(ByteReader reader) {
         if (!reader.hasRemaining()) {
             return this;
         }
         List<Stream> completeStreams = new ArrayList<>();
         for (Stream stream : streams) {
+            boolean mayHaveQuotedKeys = reader.readBoolean();
             List<Field> fields = new ArrayList<>();
             stream.fields.forEach(
                     field -> fields.add(field.withDefaultText(reader.readBoolean() ? reader.readString() : null)));
-            completeStreams.add(
-                    new Stream(stream.name, List.copyOf(fields), stream.keys, stream.stateFields, stream.decisions));
+            completeStreams.add(new Stream(
+                    stream.name,
+                    List.copyOf(fields),
+                    stream.keys,
+                    stream.stateFields,
+                    stream.decisions,
+                    mayHaveQuotedKeys));
         }
         return new SchemaDescriptor(version, List.copyOf(completeStreams));
     }

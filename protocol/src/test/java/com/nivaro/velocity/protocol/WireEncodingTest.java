@@ -79,7 +79,8 @@ class WireEncodingTest {
                         List.of(field.withDefaultText("pos")),
                         List.of(new SchemaDescriptor.Key("card", 0, List.of("count"))),
                         List.of(field),
-                        List.of(new SchemaDescriptor.Decision("refund", List.of(field))))));
+                        List.of(new SchemaDescriptor.Decision("refund", List.of(field))),
+                        false)));
         Welcome welcome = new Welcome(
                 2,
                 6,
@@ -99,16 +100,16 @@ class WireEncodingTest {
                 .isEqualTo(welcome);
         ByteWriter withoutHashings = new ByteWriter();
         new Welcome(2, 6, welcome.layout(), schema, welcome.owners(), List.of()).write(withoutHashings);
-        ByteWriter defaults = new ByteWriter();
-        schema.writeDefaults(defaults);
-        int releasedFrameLength = withoutHashings.getSize() - defaults.getSize() - 1;
+        ByteWriter trailer = new ByteWriter();
+        schema.writeTrailer(trailer);
+        int releasedFrameLength = withoutHashings.getSize() - trailer.getSize() - 1;
         for (int length = 0; length < writer.getSize(); length++) {
             ByteReader truncated = new ByteReader(writer.getArray(), 0, length);
             if (length == releasedFrameLength) {
                 assertThat(Welcome.read(truncated).hashings())
                         .as("what a client of 0.1.0 reads has no AES-CMAC key")
                         .isEmpty();
-            } else if (length == writer.getSize() - defaults.getSize()) {
+            } else if (length == writer.getSize() - trailer.getSize()) {
                 assertThat(Welcome.read(truncated).schema())
                         .isNotEqualTo(schema)
                         .matches(schema::hasSameEncoding);

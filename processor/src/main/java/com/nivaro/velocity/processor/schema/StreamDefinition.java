@@ -54,6 +54,12 @@ public record StreamDefinition(
                 fields.stream().map(FieldDefinition::toDescriptor).toList(),
                 keys.stream().map(KeyDefinition::toDescriptor).toList(),
                 stateFields.stream().map(FieldDefinition::toDescriptor).toList(),
-                decisions.stream().map(DecisionDefinition::toDescriptor).toList());
+                decisions.stream().map(DecisionDefinition::toDescriptor).toList(),
+                isFromFirstRelease());
+    }
+
+    /** Exactly the streams that release 0.1.0 created have SipHash, and keep it through schema changes and restores. */
+    private boolean isFromFirstRelease() {
+        return hashAlgorithm == HashAlgorithm.SIPHASH;
     }
 }

@@ -156,6 +156,20 @@ class SchemaDefectTest {
                 .replace("UPDATE", update);
     }
 
+    @Test
+    void tellsClientsThatOnlyAStreamOfRelease010MayHaveQuotedKeys() {
+        String text =
+                "streams: {s: {fields: {k: string}, primary_key: k, aggregates: {k: {n: {function: count, window: 5m}}}}}";
+        for (boolean isLegacy : List.of(false, true)) {
+            assertThat(compileSchema(text, isLegacy)
+                            .streams()
+                            .getFirst()
+                            .toDescriptor()
+                            .mayHaveQuotedKeys())
+                    .isEqualTo(isLegacy);
+        }
+    }
+
     private static CompiledSchema compileSchema(String text, boolean isLegacy) {
         return SchemaCompiler.compileSchema(text, "test.yaml", List.of(), isLegacy);
     }

@@ -28,7 +28,7 @@ public record Welcome(
         SchemaDescriptor schema = SchemaDescriptor.read(reader);
         List<PartitionOwner> owners = reader.readList(PartitionOwner::read);
         List<StreamHashing> hashings = StreamHashing.readAll(reader);
-        return new Welcome(nodeId, shardCount, layout, schema.readDefaults(reader), owners, hashings);
+        return new Welcome(nodeId, shardCount, layout, schema.readTrailer(reader), owners, hashings);
     }
 
     public void write(ByteWriter writer) {
@@ -36,6 +36,6 @@ public record Welcome(
         layout.write(writer);
         schema.write(writer);
         StreamHashing.writeAll(writer.writeList(owners, PartitionOwner::write), hashings);
-        schema.writeDefaults(writer);
+        schema.writeTrailer(writer);
     }
 }

@@ -134,7 +134,7 @@ final class ClientConnections {
             int prefixOffset = FrameType.SCHEMA_CHANGED.beginFrame(writer);
             schema.getDescriptor().write(writer.writeVarLong(schema.getVersion()));
             StreamHashing.writeAll(writer, context.security().describeHashings(caller, schema));
-            schema.getDescriptor().writeDefaults(writer);
+            schema.getDescriptor().writeTrailer(writer);
             writer.endLengthPrefix(prefixOffset);
         }
     }
