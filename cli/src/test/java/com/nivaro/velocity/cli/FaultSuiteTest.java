@@ -27,6 +27,21 @@ class FaultSuiteTest {
     }
 
     @Test
+    void keepsResultsOfOperationsExactThroughKillsAndAcceptedDataLoss() {
+        JsonNode report = runFaultTest("--seed 1 --rate 500 --duration 10s --warmup 0s --set ramp_up=2s"
+                        + " --set connection_count=9 --shards 1 --nodes 6 --loopback"
+                        + " --faults kill,lost-backfill --operations schema-backfill,restore,drain-node")
+                .getJson();
+        assertThat(report.at("/passed").asBoolean())
+                .as("%s", report.at("/failure"))
+                .isTrue();
+        assertThat(report.at("/count_by_fault/lost-backfill").asLong()).isOne();
+        assertThat(report.at("/faults").findValuesAsString("name"))
+                .contains("schema-backfill", "restore", "drain-node");
+        assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
     void listsTheFaultsWhenOneIsUnknown() {
         assertThat(runFaultTest("--faults kill,flood").getError()).contains("'flood'", "torn-tail");
     }

@@ -3,16 +3,15 @@ package com.nivaro.velocity.cli.testing;
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.testkit.cluster.Installation;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
-import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
 import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.faults.FaultKind;
 import com.nivaro.velocity.testkit.faults.FaultReport;
 import com.nivaro.velocity.testkit.faults.FaultSuite;
+import com.nivaro.velocity.testkit.faults.OperationKind;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.IOException;
 import java.io.PrintStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +38,13 @@ public final class FaultTestCommand implements Callable<Integer> {
             description = "The faults to inject; docs/testing.md lists them (default: all).")
     private List<String> faultNames = new ArrayList<>();
 
+    @Option(
+            names = "--operations",
+            paramLabel = "NAME",
+            split = ",",
+            description = "The operations that overlap with the faults (default: all, or none with --faults).")
+    private List<String> operationNames = new ArrayList<>();
+
     @Mixin
     private WorkloadOptions workloadOptions = new WorkloadOptions();
 
@@ -59,6 +65,9 @@ public final class FaultTestCommand implements Callable<Integer> {
         workloadOptions.addDefault("exclude_current_share", "0.25");
         Workload workload = workloadOptions.loadWorkload(rate);
         List<FaultKind> kinds = faultNames.stream().map(FaultKind::parseName).toList();
+        List<OperationKind> operationKinds = operationNames.isEmpty() && kinds.isEmpty()
+                ? List.of(OperationKind.values())
+                : operationNames.stream().map(OperationKind::parseName).toList();
         PrintStream progress = isJson ? System.err : System.out;
         Path parentDirectory = Objects.requireNonNullElse(
                 dataDirectory, Installation.findInstallation().getDefaultDataDirectory());
@@ -71,20 +80,13 @@ public final class FaultTestCommand implements Callable<Integer> {
             progress.printf(
                     "Seed %d, %s authorizations/s for %d s; %s%n",
                     workload.seed(), rate, workload.duration().toSeconds(), temporaryCluster.describeNetwork());
-            FaultReport report = FaultSuite.runSuite(cluster, workload, kinds, toolCpus.senders(), progress);
+            FaultReport report =
+                    FaultSuite.runSuite(cluster, workload, kinds, operationKinds, toolCpus.senders(), progress);
             System.out.print(isJson ? report.toJson() + "\n" : "\n" + report.formatSummary());
             if (!report.passed()) {
-                progress.println("The nodes' logs are in " + copyLogs(cluster));
+                progress.println("The nodes' logs are in " + temporaryCluster.copyLogs());
             }
             return report.passed() ? ExitCode.OK : ExitCode.SOFTWARE;
         }
-    }
-
-    private static Path copyLogs(LocalCluster cluster) throws IOException {
-        Path logDirectory = Files.createDirectories(Path.of(cluster.getDirectory() + "-logs"));
-        for (LocalNode node : cluster.getNodes()) {
-            Files.copy(node.getLogFile(), logDirectory.resolve("node-%d.log".formatted(node.id())));
-        }
-        return logDirectory;
     }
 }

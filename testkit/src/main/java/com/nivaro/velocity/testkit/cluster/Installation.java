@@ -33,6 +33,19 @@ public record Installation(Path homeDirectory, String nodeMainClass) {
         return (isCheckout ? homeDirectory : Path.of("").toAbsolutePath()).resolve("clusters");
     }
 
+    /** Returns the command that runs {@code velocity} with {@code arguments}. */
+    public List<String> createToolCommand(List<String> arguments) {
+        List<String> command = Programs.createJavaCommand(
+                List.of(
+                        "@" + homeDirectory.resolve("config/tool-jvm.options"),
+                        "-XX:+UseSerialGC",
+                        "-XX:TieredStopAtLevel=1",
+                        "-Dvelocity.home=" + homeDirectory),
+                nodeMainClass);
+        command.addAll(arguments);
+        return command;
+    }
+
     List<String> createNodeCommand(Path configFile, boolean hasOwnCpus) {
         List<String> jvmOptions = new ArrayList<>(List.of("@" + homeDirectory.resolve("config/node-jvm.options")));
         if (!hasOwnCpus) {

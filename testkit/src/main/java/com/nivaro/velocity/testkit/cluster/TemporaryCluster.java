@@ -2,7 +2,9 @@ package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.testkit.lab.LabUnavailableException;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
+import java.io.IOException;
 import java.math.BigDecimal;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.UUID;
@@ -33,6 +35,20 @@ public final class TemporaryCluster implements AutoCloseable {
             cluster.startCluster(settings.withZoneRoundTrip(null), nodeSettings);
         }
         return cluster;
+    }
+
+    /** Returns the cluster, which may not have been created yet. */
+    public LocalCluster getCluster() {
+        return cluster;
+    }
+
+    /** Copies the nodes' logs into a directory that outlives the cluster, and returns it. */
+    public Path copyLogs() throws IOException {
+        Path logDirectory = Files.createDirectories(Path.of(cluster.getDirectory() + "-logs"));
+        for (LocalNode node : cluster.getNodes()) {
+            Files.copy(node.getLogFile(), logDirectory.resolve("node-%s.log".formatted(node.id())));
+        }
+        return logDirectory;
     }
 
     public String describeNetwork() {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.testkit.os.Directories;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -74,14 +75,32 @@ final class ClusterProbe implements AutoCloseable {
         return !waitForStatus(OPERATOR_DELAY, isRecovered);
     }
 
+    /** Accepts data loss on the first node for which the last status asked for it. */
+    void acceptDataLoss() {
+        client.acceptDataLoss(findWaitingNodeId(lastStatus).orElseThrow());
+    }
+
     /** Accepts data loss on one node at a time, for as long as the status asks for it. */
     void acceptDataLossUntilRecovered() {
-        for (OptionalInt nodeId = findWaitingNodeId(lastStatus);
-                nodeId.isPresent();
-                nodeId = waitUntilOperatorIsNeeded() ? findWaitingNodeId(lastStatus) : OptionalInt.empty()) {
-            client.acceptDataLoss(nodeId.orElseThrow());
+        while (waitUntilOperatorIsNeeded()) {
+            findWaitingNodeId(lastStatus).ifPresent(client::acceptDataLoss);
         }
         waitUntilRecovered();
+    }
+
+    void acceptRestore() {
+        if (client.acceptRestore().isEmpty()) {
+            throw new IllegalStateException("the cluster does not know that it was restored from a backup");
+        }
+    }
+
+    ClusterStatus getStatus() {
+        return client.getStatus();
+    }
+
+    /** Returns the text of each schema version, from the first on. That of a compacted one is empty. */
+    List<String> getSchemaTexts() {
+        return client.getMetadata().schemas().stream().map(SchemaSource::text).toList();
     }
 
     /** Returns the two other nodes of one partition of {@code nodeId}. */

@@ -1,48 +1,41 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
-import com.nivaro.velocity.testkit.load.LoadRun;
+import com.nivaro.velocity.testkit.load.AggregateCopies;
 import com.nivaro.velocity.testkit.os.Directories;
-import com.nivaro.velocity.testkit.report.LoadReport;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Supplier;
+import java.util.Map;
 
-/**
- * Disk faults that destroy acknowledged writes. The partitions must wait until the operator accepts the loss, and must
- * be exact for new traffic afterwards. Each has load runs of its own, because a history cannot span the loss.
- */
+/** Disk faults that destroy committed entries. {@link DataLossRun} ends them. */
 final class DataLossFaults {
-    private static final Duration TRAFFIC_TIME = Duration.ofSeconds(4);
+    static final Duration TRAFFIC_TIME = Duration.ofSeconds(4);
+
+    /** Above the ids and the filters that {@link Operator} uses. */
+    private static final int FIRST_COPY_ID = 1_000_000;
 
     private DataLossFaults() {}
 
-    /** Injects {@code kind} and ends it as an operator would. Throws {@link IllegalStateException} on a failure. */
-    static Injection runFault(FaultKind kind, FaultTarget target, Supplier<LoadRun> loadStarter)
-            throws IOException, InterruptedException {
-        Injection injection;
-        try (LoadRun run = loadStarter.get()) {
-            injection = kind.injectFault(target);
-            if (injection.isMissed()) {
-                return injection;
-            }
-            if (!target.probe().waitUntilOperatorIsNeeded()) {
-                throw new IllegalStateException("the cluster has resumed without accepted data loss, with %s violations"
-                        .formatted(finishLoad(target, run).violationCount()));
-            }
+    /** Returns the latest schema with aggregates that share no state with those of any earlier version. */
+    static String createSchemaWithNewAggregates(FaultTarget target) {
+        List<String> texts = target.probe().getSchemaTexts();
+        int copyId = FIRST_COPY_ID + texts.size();
+        return AggregateCopies.addCopies(texts.getLast(), Map.of(copyId, copyId));
+    }
+
+    /** Leaves some partitions only the target's disk, which has every event, but predates a backfill. */
+    static Injection loseBackfill(FaultTarget target) throws IOException {
+        List<Integer> peerIds = target.probe().listPeerIds(target.getNodeId());
+        String schemaText = createSchemaWithNewAggregates(target);
+        target.supervisor().stopNode(target.getNodeId());
+        try (SchemaChange change = SchemaChange.startApply(target, schemaText, /* backfills= */ true)) {
+            change.finishOperation();
         }
-        target.probe().acceptDataLossUntilRecovered();
-        try (LoadRun run = loadStarter.get()) {
-            LoadReport report = finishLoad(target, run);
-            if (report.violationCount() > 0) {
-                throw new IllegalStateException(
-                        "traffic after accepted data loss has violations:\n" + report.toTable());
-            }
-        }
-        return injection;
+        wipeNodes(target, peerIds);
+        return Injection.createHit("nodes %s empty after a backfill".formatted(peerIds));
     }
 
     static Injection restoreOldBesideEmptyDisk(FaultTarget target) throws IOException {
@@ -70,16 +63,14 @@ final class DataLossFaults {
         List<Integer> peerIds = target.probe().listPeerIds(target.getNodeId());
         List<Integer> nodeIds = List.of(target.getNodeId(), peerIds.getFirst(), peerIds.getLast());
         target.supervisor().superviseFor(TRAFFIC_TIME);
+        wipeNodes(target, nodeIds);
+        return Injection.createHit("nodes %s empty".formatted(nodeIds));
+    }
+
+    private static void wipeNodes(FaultTarget target, List<Integer> nodeIds) {
         nodeIds.forEach(target.supervisor()::killNode);
         nodeIds.forEach(target.getCluster()::wipeData);
         nodeIds.forEach(target.getCluster()::deleteMarker);
         target.supervisor().startAllNodes();
-        return Injection.createHit("nodes %s empty".formatted(nodeIds));
-    }
-
-    private static LoadReport finishLoad(FaultTarget target, LoadRun run) throws InterruptedException {
-        target.supervisor().superviseFor(TRAFFIC_TIME);
-        run.stopTraffic();
-        return run.awaitReport();
     }
 }

@@ -64,9 +64,10 @@ final class DiskFaults {
     static Injection flipStateBits(FaultTarget target) throws IOException {
         target.probe().writeCheckpoint();
         target.supervisor().killNode(target.getNodeId());
-        boolean damagesRecords = target.random().nextBoolean();
         // Only an owner looks records up.
-        int partition = target.chooseElement(target.probe().getPreferredPartitions(target.getNodeId()));
+        List<Integer> partitions = target.probe().getPreferredPartitions(target.getNodeId());
+        boolean damagesRecords = target.random().nextBoolean() && !partitions.isEmpty();
+        int partition = damagesRecords ? target.chooseElement(partitions) : 0;
         Pattern recordFile = Pattern.compile("partition-%d/store-\\d+/records/\\d+\\.sst".formatted(partition));
         List<Path> files =
                 DataFiles.findStateFiles(target.getDataDirectory(), damagesRecords ? recordFile : FILE_READ_AT_START);

@@ -22,6 +22,7 @@ public enum FaultKind {
     WIPED_DISK,
     OLD_DISK,
     OLD_DISK_REBOOT,
+    LOST_BACKFILL,
     OLD_AND_EMPTY_DISK,
     EMPTY_REPLICA_SET,
     WAL_BIT_FLIP,
@@ -56,7 +57,12 @@ public enum FaultKind {
     }
 
     boolean losesWrites() {
-        return this == OLD_AND_EMPTY_DISK || this == EMPTY_REPLICA_SET;
+        return EnumSet.range(LOST_BACKFILL, EMPTY_REPLICA_SET).contains(this);
+    }
+
+    boolean changesNodes() {
+        return this == CUT_DURING_MOVE
+                || EnumSet.range(REPLACE_DEAD_NODE, PAUSE_DURING_MOVE).contains(this);
     }
 
     /** Injects the fault and ends it. The cluster may not have recovered yet. */
@@ -77,6 +83,7 @@ public enum FaultKind {
             case WIPED_DISK -> DiskFaults.wipeDisk(target);
             case OLD_DISK -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ false);
             case OLD_DISK_REBOOT -> DiskFaults.restoreOldDisk(target, /* deletesMarker= */ true);
+            case LOST_BACKFILL -> DataLossFaults.loseBackfill(target);
             case OLD_AND_EMPTY_DISK -> DataLossFaults.restoreOldBesideEmptyDisk(target);
             case EMPTY_REPLICA_SET -> DataLossFaults.wipeReplicaSet(target);
             case WAL_BIT_FLIP -> WalFaults.flipBit(target);

@@ -6,6 +6,7 @@ import com.nivaro.velocity.testkit.report.LoadReport;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param passed whether there was neither a failure nor a violation
  * @param failure the unexpected exit or the missing recovery that ended the faults early
  * @param countByFault the faults that ran, without the missed ones
+ * @param countByOperation the operations that were still running when their fault began
  * @param transferCount checkpoints that a replica received from a peer and installed
  * @param damageHaltCount how often a node halted on injected damage and was restarted
  * @param load null if the failure came before the final audit
@@ -23,6 +25,7 @@ public record FaultReport(
         long seed,
         @Nullable String failure,
         Map<String, Long> countByFault,
+        Map<String, Long> countByOperation,
         long transferCount,
         int damageHaltCount,
         long peakDiskBytes,
@@ -49,21 +52,34 @@ public record FaultReport(
             boolean missed,
             double recoverySeconds,
             double evenOwnershipSeconds,
-            LoadInterval effect) {
+            LoadInterval effect,
+            List<OperationResult> operations) {
         String formatRow() {
             return String.format(
-                    Locale.ROOT,
-                    "%7.1f  %-22s  %4d  %5d  %10.1f  %6.1f  %,8.0f  %,9d  %,9d  %s",
-                    startSecond,
-                    name,
-                    nodeId,
-                    ownedPartitionCount,
-                    recoverySeconds,
-                    evenOwnershipSeconds,
-                    effect.longestGapMs(),
-                    effect.lateCount(),
-                    effect.errorCount(),
-                    description);
+                            Locale.ROOT,
+                            "%7.1f  %-22s  %4d  %5d  %10.1f  %6.1f  %,8.0f  %,9d  %,9d  %s",
+                            startSecond,
+                            name,
+                            nodeId,
+                            ownedPartitionCount,
+                            recoverySeconds,
+                            evenOwnershipSeconds,
+                            effect.longestGapMs(),
+                            effect.lateCount(),
+                            effect.errorCount(),
+                            description)
+                    + operations.stream().map(OperationResult::formatRow).collect(Collectors.joining());
+        }
+    }
+
+    /**
+     * One operation that was started before a fault.
+     *
+     * @param overlapped whether it was still running when the fault began
+     */
+    public record OperationResult(String name, String description, boolean overlapped) {
+        String formatRow() {
+            return "%n%9s+ %-20s  %s%s".formatted("", name, description, overlapped ? "" : " (ended before the fault)");
         }
     }
 
@@ -76,6 +92,8 @@ public record FaultReport(
         StringBuilder text = new StringBuilder(load == null ? "" : load.toTable());
         text.append("\nFaults that ran\n");
         countByFault.forEach((name, count) -> text.append("  %-22s %4d\n".formatted(name, count)));
+        text.append(countByOperation.isEmpty() ? "" : "Operations that overlapped with a fault\n");
+        countByOperation.forEach((name, count) -> text.append("  %-22s %4s\n".formatted(name, count)));
         text.append("%d checkpoint transfers, %d halts on damage, at most %d MiB on disk\n"
                 .formatted(transferCount, damageHaltCount, peakDiskBytes >> 20));
         if (failure != null) {

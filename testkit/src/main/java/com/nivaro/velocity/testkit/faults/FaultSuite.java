@@ -1,8 +1,11 @@
 package com.nivaro.velocity.testkit.faults;
 
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.faults.FaultReport.Fault;
+import com.nivaro.velocity.testkit.faults.FaultReport.OperationResult;
+import com.nivaro.velocity.testkit.faults.OperationKind.Group;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.report.LoadInterval;
@@ -14,17 +17,20 @@ import java.io.PrintStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Injects one fault at a time under load, requires full recovery and even ownership after each, and checks the history. The faults come in
- * rounds, each a seeded permutation of the selected kinds. The {@link DataLossFaults} follow once, after the audit.
+ * Injects one fault at a time under load, together with an operator's changes. It requires full recovery and even ownership
+ * after each fault, and checks the history. The faults come in rounds, each a seeded permutation of the selected kinds. The
+ * {@link DataLossFaults} follow once, after the audit.
  */
 public final class FaultSuite {
     /** Lets delayed requests complete, so that they count for the fault that delayed them. */
@@ -39,6 +45,8 @@ public final class FaultSuite {
     private final ClusterProbe probe;
     private final Workload workload;
     private final List<FaultKind> kinds;
+    private final List<OperationKind> operationKinds;
+    private final Operator operator;
     private final PrintStream progress;
     private final List<Fault> faults = new ArrayList<>();
 
@@ -47,12 +55,19 @@ public final class FaultSuite {
             ClusterProbe probe,
             Workload workload,
             List<FaultKind> kinds,
+            List<OperationKind> operationKinds,
             PrintStream progress) {
         this.supervisor = supervisor;
         this.probe = probe;
         this.workload = workload;
         this.kinds = kinds;
+        this.operationKinds = operationKinds;
         this.progress = progress;
+        operator = new Operator(
+                operationKinds,
+                probe.getSchemaTexts().getLast(),
+                supervisor.getCluster().getNodes().size(),
+                workload.rate());
     }
 
     /** Returns the nodes' settings. A short log bounds disk use, and makes lagging nodes copy checkpoints. */
@@ -71,6 +86,7 @@ public final class FaultSuite {
             LocalCluster cluster,
             Workload workload,
             List<FaultKind> requestedKinds,
+            List<OperationKind> operationKinds,
             CpuSet senderCpus,
             PrintStream progress)
             throws InterruptedException, IOException {
@@ -80,7 +96,8 @@ public final class FaultSuite {
         Supplier<LoadRun> loadStarter = () ->
                 LoadRun.start(workload, cluster.createLoadOptions(loadProgress).withSenderCpus(senderCpus));
         try (ClusterProbe probe = new ClusterProbe(supervisor)) {
-            return new FaultSuite(supervisor, probe, workload, kinds, progress).runFaultsAndAudit(loadStarter);
+            return new FaultSuite(supervisor, probe, workload, kinds, operationKinds, progress)
+                    .runFaultsAndAudit(loadStarter);
         }
     }
 
@@ -111,14 +128,13 @@ public final class FaultSuite {
             probe.waitUntilOwnershipIsEven();
             injectDataLosses(loadStarter, startNanos);
             return createReport(null, load);
-        } catch (IllegalStateException failure) {
+        } catch (IllegalStateException | VelocityException failure) {
             return createReport(String.valueOf(failure.getMessage()), load);
         }
     }
 
-    private void injectFaults(LoadRun run, long startNanos) throws IOException {
-        List<FaultKind> losslessKinds =
-                kinds.stream().filter(kind -> !kind.losesWrites()).toList();
+    private void injectFaults(LoadRun run, long startNanos) throws IOException, InterruptedException {
+        List<FaultKind> losslessKinds = listLosslessKinds();
         SplittableRandom random = new SplittableRandom(workload.seed());
         List<FaultKind> round = new ArrayList<>();
         probe.waitUntilRecovered();
@@ -129,23 +145,41 @@ public final class FaultSuite {
                 round.addAll(losslessKinds);
                 Collections.shuffle(round, random);
             }
-            FaultTarget target = chooseTarget(random);
-            faults.add(runFault(round.removeFirst(), target, run, getSecondsSince(startNanos)));
-            progress.println(faults.getLast().formatRow());
+            addFault(runFault(round.removeFirst(), random.split(), run, getSecondsSince(startNanos)));
         }
     }
 
+    /** Each loss has load runs of its own, because a history cannot span it. The second has one more fault. */
     private void injectDataLosses(Supplier<LoadRun> loadStarter, long startNanos)
             throws IOException, InterruptedException {
         SplittableRandom random = new SplittableRandom(workload.seed());
+        List<FaultKind> losslessKinds = listLosslessKinds();
         for (FaultKind kind : kinds.stream().filter(FaultKind::losesWrites).toList()) {
-            FaultTarget target = chooseTarget(random);
-            double startSecond = getSecondsSince(startNanos);
-            int ownedPartitionCount =
-                    probe.getOwnedPartitions(target.getNodeId()).size();
-            Injection injection = DataLossFaults.runFault(kind, target, loadStarter);
+            try (LoadRun run = loadStarter.get()) {
+                run.awaitMeasurementStart();
+                addFault(runDataLoss(kind, chooseTarget(random), run, getSecondsSince(startNanos)));
+            }
+            if (faults.getLast().missed()) {
+                continue;
+            }
+            try (LoadRun run = loadStarter.get()) {
+                supervisor.superviseFor(DataLossFaults.TRAFFIC_TIME);
+                if (!losslessKinds.isEmpty()) {
+                    FaultKind nextKind = losslessKinds.get(random.nextInt(losslessKinds.size()));
+                    addFault(runFault(nextKind, random.split(), run, getSecondsSince(startNanos)));
+                }
+                DataLossRun.finishLoad(run, "the traffic after " + kind.getName());
+            }
+        }
+    }
+
+    private Fault runDataLoss(FaultKind kind, FaultTarget target, LoadRun run, double startSecond)
+            throws IOException, InterruptedException {
+        int ownedPartitionCount = probe.getOwnedPartitions(target.getNodeId()).size();
+        try {
+            Injection injection = new DataLossRun(target, run).runFault(kind);
             // The wait for the operator is deliberate, so neither it nor its effect on the traffic is reported.
-            faults.add(new Fault(
+            return new Fault(
                     startSecond,
                     kind.getName(),
                     target.getNodeId(),
@@ -154,9 +188,20 @@ public final class FaultSuite {
                     injection.isMissed(),
                     0,
                     0,
-                    new LoadInterval(0, 0, 0)));
-            progress.println(faults.getLast().formatRow());
+                    new LoadInterval(0, 0, 0),
+                    List.of());
+        } catch (IllegalStateException | VelocityException failure) {
+            throw createFailure(kind, target, startSecond, "in progress", failure);
         }
+    }
+
+    private List<FaultKind> listLosslessKinds() {
+        return kinds.stream().filter(kind -> !kind.losesWrites()).toList();
+    }
+
+    private void addFault(Fault fault) {
+        faults.add(fault);
+        progress.println(fault.formatRow());
     }
 
     private FaultTarget chooseTarget(SplittableRandom random) {
@@ -164,8 +209,18 @@ public final class FaultSuite {
         return new FaultTarget(supervisor, probe, nodes.get(random.nextInt(nodes.size())), random.split());
     }
 
-    private Fault runFault(FaultKind kind, FaultTarget target, LoadRun run, double startSecond) throws IOException {
+    private Fault runFault(FaultKind kind, SplittableRandom random, LoadRun run, double startSecond)
+            throws IOException, InterruptedException {
         run.finishInterval();
+        Set<Group> groups = kind.changesNodes() ? EnumSet.of(Group.SCHEMA, Group.BACKUP) : EnumSet.allOf(Group.class);
+        try (RunningOperations operations = operator.startOperations(chooseTarget(random), run, groups)) {
+            return runFault(kind, chooseTarget(random), operations, run, startSecond);
+        }
+    }
+
+    private Fault runFault(
+            FaultKind kind, FaultTarget target, RunningOperations operations, LoadRun run, double startSecond)
+            throws IOException, InterruptedException {
         int ownedPartitionCount = probe.getOwnedPartitions(target.getNodeId()).size();
         String description = "in progress";
         try {
@@ -176,6 +231,7 @@ public final class FaultSuite {
             double recoverySeconds = getSecondsSince(endNanos);
             probe.waitUntilOwnershipIsRestored(Duration.ofNanos(System.nanoTime() - endNanos));
             double evenOwnershipSeconds = getSecondsSince(endNanos);
+            List<OperationResult> results = operations.finishOperations();
             supervisor.superviseFor(SETTLING_TIME);
             long settledNanos = System.nanoTime();
             probe.waitUntilRecovered();
@@ -189,14 +245,20 @@ public final class FaultSuite {
                     injection.isMissed(),
                     recoverySeconds,
                     evenOwnershipSeconds,
-                    run.finishInterval());
-        } catch (IllegalStateException failure) {
-            throw new IllegalStateException(
-                    "%s on node %d at %.1f s (%s): %s"
-                            .formatted(
-                                    kind.getName(), target.getNodeId(), startSecond, description, failure.getMessage()),
-                    failure);
+                    run.finishInterval(),
+                    results);
+        } catch (IllegalStateException | VelocityException failure) {
+            throw createFailure(
+                    kind, target, startSecond, "%s, with %s".formatted(description, operations.getNames()), failure);
         }
+    }
+
+    private static IllegalStateException createFailure(
+            FaultKind kind, FaultTarget target, double startSecond, String description, RuntimeException cause) {
+        return new IllegalStateException(
+                "%s on node %s at %s s (%s): %s"
+                        .formatted(kind.getName(), target.getNodeId(), startSecond, description, cause.getMessage()),
+                cause);
     }
 
     private FaultReport createReport(@Nullable String failure, @Nullable LoadReport load) {
@@ -205,11 +267,18 @@ public final class FaultSuite {
         faults.stream()
                 .filter(fault -> !fault.missed())
                 .forEach(fault -> countByFault.merge(fault.name(), 1L, Long::sum));
+        Map<String, Long> countByOperation = new LinkedHashMap<>();
+        operationKinds.forEach(kind -> countByOperation.put(kind.getName(), 0L));
+        faults.stream()
+                .flatMap(fault -> fault.operations().stream())
+                .filter(OperationResult::overlapped)
+                .forEach(operation -> countByOperation.merge(operation.name(), 1L, Long::sum));
         return new FaultReport(
                 failure == null && load != null && load.violationCount() == 0,
                 workload.seed(),
                 failure,
                 countByFault,
+                countByOperation,
                 supervisor.getTransferCount(),
                 supervisor.getDamageHaltCount(),
                 probe.getPeakDiskBytes(),

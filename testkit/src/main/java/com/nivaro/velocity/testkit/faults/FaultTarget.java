@@ -30,6 +30,10 @@ record FaultTarget(NodeSupervisor supervisor, ClusterProbe probe, LocalNode node
         return Path.of(node.dataDirectory());
     }
 
+    FaultTarget withNode(LocalNode otherNode) {
+        return new FaultTarget(supervisor, probe, otherNode, random);
+    }
+
     <T> T chooseElement(List<T> elements) {
         return elements.get(random.nextInt(elements.size()));
     }

@@ -1,18 +1,12 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.client.ClusterStatus;
-import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.protocol.MetadataState;
-import com.nivaro.velocity.testkit.cluster.ClusterScaler;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Replaces the target by a new node, with another fault in mid-move. The number of nodes ends as it began. */
 final class MembershipFaults {
-    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-
     private MembershipFaults() {}
 
     static Injection replaceDeadNode(FaultTarget target) {
@@ -22,43 +16,31 @@ final class MembershipFaults {
 
     /** {@code fault}, if any, hits the old node, the new one or the leader of the metadata group. */
     static Injection replaceNode(FaultTarget target, @Nullable Function<FaultTarget, Injection> fault) {
-        NodeSupervisor supervisor = target.supervisor();
-        try (VelocityClient client = target.getCluster().connectClient(REQUEST_TIMEOUT)) {
-            ClusterScaler scaler = new ClusterScaler(client, target.getCluster(), _ -> {});
-            List<Integer> oldNodeIds = List.of(target.getNodeId());
-            MetadataState planned = scaler.addLocalNodes(List.of(target.node().zone()), oldNodeIds);
-            int newNodeId = target.getCluster().getNodes().getLast().id();
-            supervisor.startNode(newNodeId);
+        try (NodeChange change = new NodeChange(target, /* addsNode= */ true, /* drainsNode= */ true)) {
+            int newNodeId = change.getAddedNodeIds().getFirst();
             Injection injection =
-                    fault == null ? Injection.createHit("dead") : injectInMidMove(target, client, newNodeId, fault);
-            Duration timeout = target.probe().getRecoveryTimeout();
-            if (!supervisor.superviseUntil(timeout, () -> isComplete(client.getMetadata(), planned))) {
-                throw new IllegalStateException("moves remain after %d s (%s): %s"
-                        .formatted(timeout.toSeconds(), injection.description(), client.getStatus()));
+                    fault == null ? Injection.createHit("dead") : injectInMidMove(target, newNodeId, fault);
+            try {
+                change.finishOperation();
+            } catch (IllegalStateException failure) {
+                throw new IllegalStateException(injection.description() + ": " + failure.getMessage(), failure);
             }
-            supervisor.releaseNode(target.getNodeId());
-            scaler.removeNodes(oldNodeIds);
             return new Injection(
                     "%s; replaced by node %d".formatted(injection.description(), newNodeId), injection.isMissed());
         }
     }
 
     private static Injection injectInMidMove(
-            FaultTarget target, VelocityClient client, int newNodeId, Function<FaultTarget, Injection> fault) {
-        ClusterStatus status = client.getStatus();
+            FaultTarget target, int newNodeId, Function<FaultTarget, Injection> fault) {
+        ClusterStatus status = target.probe().getStatus();
         if (status.moves().isEmpty() && status.plannedMoveCount() == 0) {
             return Injection.createMiss("the moves were complete");
         }
         int leaderId = status.metadataGroup().ownerNodeId();
         int failingNodeId =
                 target.chooseElement(List.of(target.getNodeId(), newNodeId, leaderId > 0 ? leaderId : newNodeId));
-        FaultTarget failingNode = new FaultTarget(
-                target.supervisor(), target.probe(), target.getCluster().getNode(failingNodeId), target.random());
+        FaultTarget failingNode = target.withNode(target.getCluster().getNode(failingNodeId));
         return Injection.createHit(
                 "node %d %s".formatted(failingNodeId, fault.apply(failingNode).description()));
-    }
-
-    private static boolean isComplete(MetadataState state, MetadataState planned) {
-        return state.version() >= planned.version() && state.countRemainingMoves() == 0;
     }
 }

@@ -13,6 +13,7 @@ public final class History implements AutoCloseable {
     private final Arena arena = Arena.ofShared();
     private final ViolationLog violations = new ViolationLog();
     private final HistoryOptions options;
+    private final KeyNames names;
     private final EventTable events;
     private final RefundTable refunds;
     private final AnswerTable cardAnswers;
@@ -20,11 +21,16 @@ public final class History implements AutoCloseable {
 
     public History(HistoryOptions options, KeyNames names) {
         this.options = options;
+        this.names = names;
         events = new EventTable(arena, options.originMillis(), names, violations);
         refunds = new RefundTable(arena, names, violations);
         cardAnswers = new AnswerTable(arena, 0, card -> "card=" + names.getCardNumber(card));
         merchantAnswers = new AnswerTable(
                 arena, options.partitionCount(), merchant -> "merchant=" + names.getMerchantId(merchant));
+    }
+
+    public History createEmptyCopy() {
+        return new History(options, names);
     }
 
     public EventTable getEvents() {

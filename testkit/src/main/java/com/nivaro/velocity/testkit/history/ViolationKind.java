@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.history;
 /** The ways in which a history can contradict the guarantees; {@code docs/load-generator.md} describes each. */
 public enum ViolationKind {
     WRONG_AGGREGATES,
+    WRONG_ADDED_AGGREGATE,
     WRONG_AS_OF,
     APPLIED_TWICE,
     POSITION_CONFLICT,

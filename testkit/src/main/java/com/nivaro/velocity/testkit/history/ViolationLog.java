@@ -5,6 +5,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /** Counts all violations and keeps the first few of each kind. Thread-safe. */
 public final class ViolationLog {
@@ -25,6 +26,16 @@ public final class ViolationLog {
 
     public synchronized Map<ViolationKind, Long> getCountByKind() {
         return new EnumMap<>(countByKind);
+    }
+
+    /** Throws {@link IllegalStateException} with the examples if there is a violation. */
+    public synchronized void requireEmpty(String subject) {
+        if (!examples.isEmpty()) {
+            throw new IllegalStateException(examples.stream()
+                    .map(Violation::toString)
+                    .collect(Collectors.joining(
+                            "\n", "%s has the violations %s:%n".formatted(subject, countByKind), "")));
+        }
     }
 
     public synchronized List<Violation> getExamples() {

@@ -42,6 +42,8 @@ final class AggregateRead extends Request<ReadResult> {
         if (!isVerified()) {
             return;
         }
+        AggregateCopies.checkCopies(
+                result.aggregates(), context.history().getViolations(), () -> describeRequest() + ": " + result);
         AggregateAnswer answer = new AggregateAnswer(
                 key,
                 sentNanos,

@@ -42,7 +42,11 @@ final class Authorization extends Request<AppendResult> {
 
     /** Creates a new event, which enters the history if one of its keys is verified. */
     static Authorization createNew(
-            RunContext context, Transaction transaction, long timeMillis, long nowNanos, AcknowledgedCharges charges) {
+            RunContext context,
+            Transaction transaction,
+            long timeMillis,
+            long nowNanos,
+            @Nullable AcknowledgedCharges charges) {
         int card = transaction.card();
         int merchant = transaction.merchant();
         int row = context.keys().isVerifiedCard(card) || context.keys().isVerifiedMerchant(merchant)
@@ -130,6 +134,8 @@ final class Authorization extends Request<AppendResult> {
     private void addCardAnswer(
             AppendResult result, long sentNanos, long receivedNanos, @Nullable Position minimum, Position position) {
         if (context.keys().isVerifiedCard(transaction.card())) {
+            AggregateCopies.checkCopies(
+                    result.aggregates(), context.history().getViolations(), () -> describeRequest() + ": " + result);
             context.history()
                     .addCardAnswer(new AggregateAnswer(
                             transaction.card(),

@@ -1,54 +1,44 @@
 package com.nivaro.velocity.testkit.load;
 
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.testkit.history.EventTable;
 import com.nivaro.velocity.testkit.history.RefundTable;
-import com.nivaro.velocity.testkit.history.ViolationKind;
 import com.nivaro.velocity.testkit.history.WriteTable;
 import com.nivaro.velocity.testkit.workload.TransactionSource;
 import java.util.BitSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.TimeUnit;
-import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /** Completes the history after the traffic has ended: resolves unknown outcomes, then reads the final state. */
 final class FinalAudit {
-    private static final int MAX_IN_FLIGHT = 1024;
     private static final int PROBE_SAMPLE_SIZE = 500;
     private static final int STORED_EVENT_SAMPLE_SIZE = 50_000;
-    private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     private final RunContext context;
     private final ClientPool clients;
     private final EventTable events;
     private final RefundTable refunds;
-    private final Semaphore permits = new Semaphore(MAX_IN_FLIGHT);
-
-    /** Set when a request has failed for good. The remaining steps depend on the earlier ones, and are skipped. */
-    private volatile boolean isAbandoned;
+    private final AuditSender sender;
 
     FinalAudit(RunContext context, ClientPool clients) {
         this.context = context;
         this.clients = clients;
+        this.sender = new AuditSender(context, clients);
         this.events = context.history().getEvents();
         this.refunds = context.history().getRefunds();
     }
 
     void runAudit() throws InterruptedException {
-        sendAll(events.streamRows().filter(events::isUnresolved), row -> Authorization.createRetry(context, row));
-        sendAll(refunds.streamRows().filter(refunds::isUnresolved), row -> new Refund(context, row));
+        sender.sendAll(
+                events.streamRows().filter(events::isUnresolved), row -> Authorization.createRetry(context, row));
+        sender.sendAll(refunds.streamRows().filter(refunds::isUnresolved), row -> new Refund(context, row));
         probeIdentities();
         probeRefusals();
         readAggregates();
         readStoredEvents();
         FeedReader feedReader = new FeedReader(context);
-        while (refunds.getRowCount() > 0 && !feedReader.isAtEnd() && !isAbandoned) {
-            sendAll(IntStream.of(0), _ -> feedReader);
+        while (refunds.getRowCount() > 0 && !feedReader.isAtEnd() && !sender.isAbandoned()) {
+            sender.sendAll(IntStream.of(0), _ -> feedReader);
         }
     }
 
@@ -56,18 +46,18 @@ final class FinalAudit {
     private void probeIdentities() throws InterruptedException {
         int[] eventRows =
                 sampleRows(events, events::isAcknowledged, PROBE_SAMPLE_SIZE).toArray();
-        sendAll(IntStream.of(eventRows), row -> Authorization.createRetry(context, row));
-        sendAll(
+        sender.sendAll(IntStream.of(eventRows), row -> Authorization.createRetry(context, row));
+        sender.sendAll(
                 IntStream.of(eventRows),
                 row -> Authorization.createRetry(context, row).toggleExcludeCurrent());
-        sendAll(IntStream.of(eventRows), row -> {
+        sender.sendAll(IntStream.of(eventRows), row -> {
             Authorization original = Authorization.createRetry(context, row);
             return new ConflictProbe<>(original, original::sendWithOtherAmount);
         });
         int[] refundRows =
                 sampleRows(refunds, refunds::isAcknowledged, PROBE_SAMPLE_SIZE).toArray();
-        sendAll(IntStream.of(refundRows), row -> new Refund(context, row));
-        sendAll(IntStream.of(refundRows), row -> {
+        sender.sendAll(IntStream.of(refundRows), row -> new Refund(context, row));
+        sender.sendAll(IntStream.of(refundRows), row -> {
             Refund original = new Refund(context, row);
             return new ConflictProbe<>(
                     original, row % 2 == 0 ? original::sendWithOtherAmount : original::sendWithOtherCharge);
@@ -77,7 +67,7 @@ final class FinalAudit {
     private void probeRefusals() throws InterruptedException {
         RefusalProbes probes = new RefusalProbes(context, clients.getClient(0).getSchema());
         for (List<Request<?>> requests : List.of(probes.getWrites(), probes.getInspections())) {
-            sendAll(IntStream.range(0, requests.size()), requests::get);
+            sender.sendAll(IntStream.range(0, requests.size()), requests::get);
         }
     }
 
@@ -92,11 +82,11 @@ final class FinalAudit {
                 .map(events::getMerchant)
                 .filter(context.keys()::isVerifiedMerchant)
                 .forEach(merchants::set);
-        sendAll(cards.stream(), card -> createFinalRead(/* isMerchant= */ false, card));
-        sendAll(merchants.stream(), merchant -> createFinalRead(/* isMerchant= */ true, merchant));
+        sender.sendAll(cards.stream(), card -> createFinalRead(/* isMerchant= */ false, card));
+        sender.sendAll(merchants.stream(), merchant -> createFinalRead(/* isMerchant= */ true, merchant));
         int zoneCount = clients.getZones().size();
-        sendAll(IntStream.range(0, zoneCount), _ -> createFinalRead(false, TransactionSource.HOT_CARD));
-        sendAll(IntStream.range(0, zoneCount), _ -> createFinalRead(true, TransactionSource.HOT_MERCHANT));
+        sender.sendAll(IntStream.range(0, zoneCount), _ -> createFinalRead(false, TransactionSource.HOT_CARD));
+        sender.sendAll(IntStream.range(0, zoneCount), _ -> createFinalRead(true, TransactionSource.HOT_MERCHANT));
     }
 
     private AggregateRead createFinalRead(boolean isMerchant, int key) {
@@ -104,13 +94,13 @@ final class FinalAudit {
     }
 
     private void readStoredEvents() throws InterruptedException {
-        sendAll(
+        sender.sendAll(
                 IntStream.concat(
                         sampleRows(events, events::isAcknowledged, STORED_EVENT_SAMPLE_SIZE),
                         sampleRows(events, events::isRefused, STORED_EVENT_SAMPLE_SIZE)),
                 row -> new StoredEventRead(
                         context, events.getEventIndex(row), stored -> events.checkStoredEvent(row, stored)));
-        sendAll(
+        sender.sendAll(
                 refunds.streamChargeRows(),
                 row -> new StoredEventRead(
                         context, refunds.getEventIndex(row), stored -> refunds.recordStoredCharge(row, stored)));
@@ -121,48 +111,5 @@ final class FinalAudit {
         int[] rows = writes.streamRows().filter(condition).toArray();
         int count = Math.min(rows.length, sampleSize);
         return IntStream.range(0, count).map(index -> rows[(int) ((long) index * rows.length / count)]);
-    }
-
-    /** Sends one request per item, rotating over the zones, and waits until each has a definite result. */
-    private void sendAll(IntStream items, IntFunction<Request<?>> requestFactory) throws InterruptedException {
-        int requestCount = 0;
-        for (var iterator = items.iterator(); iterator.hasNext() && !isAbandoned; requestCount++) {
-            Request<?> request = requestFactory.apply(iterator.nextInt());
-            permits.acquire();
-            long deadlineNanos = context.clock().getNanos()
-                    + context.workload().auditTimeout().toNanos();
-            sendUntilDefinite(request, requestCount, deadlineNanos);
-        }
-        permits.acquire(MAX_IN_FLIGHT);
-        permits.release(MAX_IN_FLIGHT);
-    }
-
-    private <R> void sendUntilDefinite(Request<R> request, int clientIndex, long deadlineNanos) {
-        long sentNanos = context.clock().getNanos();
-        request.sendAttempt(clients.getClient(clientIndex)).handle((answer, failure) -> {
-            long receivedNanos = context.clock().getNanos();
-            ErrorCode code = request.recordResult(answer, failure, sentNanos, receivedNanos);
-            if (code != null && code.isRetryable() && receivedNanos < deadlineNanos && !isAbandoned) {
-                RETRY_EXECUTOR.execute(() -> sendUntilDefinite(request, clientIndex + 1, deadlineNanos));
-                return null;
-            }
-            if (code != null && (code.isRetryable() || !request.isExpectedError(code))) {
-                abandonAudit(request, code);
-            }
-            permits.release();
-            return null;
-        });
-    }
-
-    private synchronized void abandonAudit(Request<?> request, ErrorCode code) {
-        if (!isAbandoned) {
-            isAbandoned = true;
-            context.history()
-                    .getViolations()
-                    .add(
-                            ViolationKind.UNVERIFIED,
-                            () -> "the final audit stopped, because %s kept failing with %s"
-                                    .formatted(request.describeRequest(), code.getExternalName()));
-        }
     }
 }

@@ -167,6 +167,25 @@ public final class LoadRun implements AutoCloseable {
         return new ReportBuilder(context, dispatcher).buildReport(monitor.getTimeSeries(), unknownOutcomeCount);
     }
 
+    /** Throws {@link IllegalStateException} if the run has found a violation. */
+    public void requireNoViolation(String subject) {
+        context.history().getViolations().requireEmpty(subject);
+    }
+
+    /** Returns a cut that excludes the writes which have yet to be sent. */
+    public HistoryCut createCut(long keptBeforeMillis) {
+        History history = context.history();
+        return new HistoryCut(
+                keptBeforeMillis,
+                history.getEvents().getRowCount(),
+                history.getRefunds().getRowCount());
+    }
+
+    /** Connects to a cluster that has kept this run up to {@code cut}. The requests of the cut must have ended. */
+    public CutAudit startCutAudit(HistoryCut cut, LoadOptions clusterOptions) {
+        return new CutAudit(context, cut, ClientPool.connect(context.workload(), clusterOptions));
+    }
+
     /** Stops the traffic if it is still running, and frees the clients and the history. */
     @Override
     public void close() {

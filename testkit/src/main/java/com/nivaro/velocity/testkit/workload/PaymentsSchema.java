@@ -17,8 +17,7 @@ public final class PaymentsSchema {
     public static final String COUNT = "count_5m";
     public static final String SPEND = "spend_5m";
     public static final String REFUND = "refund";
-
-    private static final String REFUNDED = "refunded";
+    public static final String REFUNDED = "refunded";
 
     private PaymentsSchema() {}
 

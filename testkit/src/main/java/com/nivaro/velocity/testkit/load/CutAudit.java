@@ -1,0 +1,130 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.testkit.history.EventTable;
+import com.nivaro.velocity.testkit.history.History;
+import com.nivaro.velocity.testkit.history.HistoryPrefix;
+import com.nivaro.velocity.testkit.history.RefundTable;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
+import com.nivaro.velocity.testkit.workload.Transaction;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/** Audits a cluster that has kept a run's history up to a cut. The run may continue on another cluster. */
+public final class CutAudit implements AutoCloseable {
+    private final ClientPool clients;
+    private final RunContext context;
+    private final AuditSender sender;
+    private final HistoryPrefix prefix;
+
+    CutAudit(RunContext source, HistoryCut cut, ClientPool clients) {
+        this.clients = clients;
+        History copy = source.history().createEmptyCopy();
+        context = new RunContext(
+                source.workload(), source.clock(), source.transactions(), source.keys(), copy, new LatestAnswers());
+        sender = new AuditSender(context, clients);
+        long cutNanos = TimeUnit.MILLISECONDS.toNanos(
+                cut.keptBeforeMillis() - source.clock().originMillis());
+        prefix = new HistoryPrefix(source.history(), copy, cut.eventCount(), cut.refundCount(), cutNanos);
+    }
+
+    /**
+     * Looks every write up, and checks that each partition has kept a prefix that reaches the cut.
+     *
+     * @return the number of kept events
+     * @throws IllegalStateException on a violation
+     */
+    public long checkKeptWrites() throws InterruptedException {
+        EventTable events = context.history().getEvents();
+        sender.sendAll(
+                events.streamRows(),
+                row -> new StoredEventRead(
+                        context,
+                        events.getEventIndex(row),
+                        stored ->
+                                prefix.recordEvent(row, stored, context.clock().getNanos())));
+        sender.sendAll(context.history().getRefunds().streamRows(), OutcomeLookup::new);
+        prefix.checkPrefix();
+        requireNoViolation();
+        return events.streamRows().filter(events::isAcknowledged).count();
+    }
+
+    /**
+     * Follows {@link #checkKeptWrites}. Repeats the lost writes, as the runbook of a restore allows, and then requires
+     * of the aggregates, refunds, identities and feed what the final audit of a run requires.
+     *
+     * @throws IllegalStateException on a violation
+     */
+    public void checkStateAfterRepetition() throws InterruptedException {
+        appendLostUnverifiedCharges();
+        new FinalAudit(context, clients).runAudit();
+        context.history().check();
+        requireNoViolation();
+    }
+
+    /** The history has no row for such a charge, but it has one for its refund. */
+    private void appendLostUnverifiedCharges() throws InterruptedException {
+        RefundTable refunds = context.history().getRefunds();
+        Set<Transaction> lostCharges = ConcurrentHashMap.newKeySet();
+        sender.sendAll(refunds.streamRows().filter(refunds::isUnresolved), row -> {
+            Transaction charge = context.transactions().createTransaction(refunds.getEventIndex(row));
+            return new StoredEventRead(context, charge.index(), stored -> {
+                if (stored == null
+                        && !context.keys().isVerifiedCard(charge.card())
+                        && !context.keys().isVerifiedMerchant(charge.merchant())) {
+                    lostCharges.add(charge);
+                }
+            });
+        });
+        List<Transaction> charges = List.copyOf(lostCharges);
+        sender.sendAll(
+                IntStream.range(0, charges.size()),
+                index -> Authorization.createNew(
+                        context,
+                        charges.get(index),
+                        System.currentTimeMillis(),
+                        context.clock().getNanos(),
+                        /* charges= */ null));
+    }
+
+    private void requireNoViolation() {
+        context.history().getViolations().requireEmpty("the state that was kept");
+    }
+
+    @Override
+    public void close() {
+        clients.close();
+        context.history().close();
+    }
+
+    private final class OutcomeLookup extends Request<Optional<DecisionResult>> {
+        private final int row;
+
+        OutcomeLookup(int row) {
+            super(CutAudit.this.context);
+            this.row = row;
+        }
+
+        @Override
+        CompletableFuture<Optional<DecisionResult>> sendAttempt(VelocityClient client) {
+            return client.findOutcomeAsync(
+                    PaymentsSchema.STREAM, PaymentsSchema.REFUND, context.keys().getIdempotencyKey(row));
+        }
+
+        @Override
+        void recordAnswer(Optional<DecisionResult> result, long sentNanos, long receivedNanos) {
+            prefix.recordRefund(row, result.map(PaymentsSchema::toRefundOutcome).orElse(null), receivedNanos);
+        }
+
+        @Override
+        String describeRequest() {
+            return "lookup of the " + context.history().getRefunds().describeWrite(row);
+        }
+    }
+}
