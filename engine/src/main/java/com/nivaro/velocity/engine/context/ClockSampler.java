@@ -1,17 +1,13 @@
 package com.nivaro.velocity.engine.context;
 
-import com.nivaro.velocity.engine.Replica;
-import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.context.ClusterClock.Reading;
 import com.nivaro.velocity.engine.context.ClusterClock.Sample;
 import com.nivaro.velocity.engine.host.ShardHost;
-import com.nivaro.velocity.engine.read.Freshness;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +41,7 @@ public final class ClockSampler {
     private long wallOffsetNanos = Long.MAX_VALUE;
 
     /** The highest monotonic instant from which elapsed time may be understated. */
-    private long lostTimeNanos = Freshness.NEVER;
+    private long lostTimeNanos = Instants.NEVER;
 
     public ClockSampler(
             int nodeId, ShardHost host, LayoutHolder layoutHolder, PeerMessenger messenger, long incarnation) {
@@ -102,18 +98,18 @@ public final class ClockSampler {
                 : problem;
     }
 
-    /** Asks each node that shares one of {@code replicas} for its clock, if that is due. Returns the next deadline. */
-    public long poll(List<Replica> replicas, long nowNanos) {
+    /** Asks each node that shares one of {@code partitions} for its clock, if that is due. Returns the next deadline. */
+    public long poll(int[] partitions, long nowNanos) {
         // A step of either clock discards the samples, so either makes a request due.
         if (nowNanos >= nextRequestNanos || Math.abs(wallMillis - requestWallMillis) > 2 * INTERVAL_MILLIS) {
-            nextRequestNanos = Shard.getNextMultiple(nowNanos, INTERVAL_NANOS);
+            nextRequestNanos = Instants.getNextMultiple(nowNanos, INTERVAL_NANOS);
             requestWallMillis = wallMillis;
             requestNumber++;
             requestedNodeIds.clear();
-            for (Replica replica : replicas) {
-                for (NodeAddress node : layoutHolder.getLayout().getHolders(replica.getPartition())) {
+            for (int partition : partitions) {
+                for (NodeAddress node : layoutHolder.getLayout().getHolders(partition)) {
                     if (node.id() != nodeId && requestedNodeIds.add(node.id())) {
-                        sendRequest(node.id(), replica.getPartition(), nowNanos);
+                        sendRequest(node.id(), partition, nowNanos);
                     }
                 }
             }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.engine.context;
 
-import com.nivaro.velocity.engine.read.Freshness;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +49,7 @@ public final class ClusterClock {
 
     private final long[] requestNumbers = new long[ClusterLayout.ZONE_COUNT];
     private long timeMillis = UNKNOWN;
-    private long knownNanos = Freshness.NEVER;
+    private long knownNanos = Instants.NEVER;
 
     /** The last cluster time that two clocks or its own continuity supported, minus the monotonic clock. */
     private long continuousOffsetMillis = UNKNOWN;
@@ -126,7 +125,7 @@ public final class ClusterClock {
         return timeMillis;
     }
 
-    /** Returns the instant at which cluster time was last known, or {@link Freshness#NEVER}. */
+    /** Returns the instant at which cluster time was last known, or {@link Instants#NEVER}. */
     public long getKnownNanos() {
         return knownNanos;
     }

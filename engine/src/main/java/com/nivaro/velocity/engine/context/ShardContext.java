@@ -1,6 +1,5 @@
 package com.nivaro.velocity.engine.context;
 
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
 import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -17,7 +16,6 @@ public record ShardContext(
         ShardHost host,
         PeerMessenger messenger,
         ClockSampler clockSampler,
-        SourceProofRounds sourceProofRounds,
         SplittableRandom random) {
     public ClusterClock clock() {
         return clockSampler.getClock();

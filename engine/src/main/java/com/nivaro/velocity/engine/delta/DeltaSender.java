@@ -1,6 +1,6 @@
 package com.nivaro.velocity.engine.delta;
 
-import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.PeerMessenger;
 import com.nivaro.velocity.processor.PartitionState;
@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * Streams a replica's deltas to the destination owners that have subscribed to them. Applied deltas are committed and
  * equal on all replicas, so an owner takes them from the one in its own zone ({@code journal/secondary-keys.md}).
  */
-public final class DeltaSender {
+final class DeltaSender {
     /** With many partitions, deltas wait for up to the maximum, so that one message carries several. */
     private static final long SEND_INTERVAL_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(20);
 
@@ -20,7 +20,7 @@ public final class DeltaSender {
     private static final long RETRANSMISSION_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
     private static final long SUBSCRIPTION_TIMEOUT_NANOS = 3 * SourceProofRounds.BACKGROUND_INTERVAL_NANOS;
     private static final int MAX_BATCH_BYTES = 32 * 1024;
-    public static final int MAX_UNLOGGED_DELTAS = 16_384;
+    static final int MAX_UNLOGGED_DELTAS = 16_384;
 
     /** The progress of one destination partition's owner. */
     private static final class Subscription {
@@ -49,7 +49,7 @@ public final class DeltaSender {
     /** The offset at which the last scan left nothing to send, or -1. */
     private long drainedOffset = -1;
 
-    public DeltaSender(PeerMessenger messenger, int partitionCount, long nowNanos) {
+    DeltaSender(PeerMessenger messenger, int partitionCount, long nowNanos) {
         this.messenger = messenger;
         sendIntervalNanos = Math.min(partitionCount * SEND_INTERVAL_NANOS_PER_PARTITION, MAX_SEND_INTERVAL_NANOS);
         subscriptions = new Subscription[partitionCount];
@@ -85,7 +85,7 @@ public final class DeltaSender {
     }
 
     /** Sends what is due, and returns the next deadline. */
-    public long poll(PartitionState state, long nowNanos) {
+    long poll(PartitionState state, long nowNanos) {
         if (drainedOffset != state.getOffset() && nowNanos >= nextSendNanos) {
             drainedOffset = state.getOffset();
             for (int destination = 0; destination < subscriptions.length; destination++) {
@@ -97,9 +97,9 @@ public final class DeltaSender {
                     }
                 }
             }
-            nextSendNanos = Shard.getNextMultiple(nowNanos, sendIntervalNanos);
+            nextSendNanos = Instants.getNextMultiple(nowNanos, sendIntervalNanos);
         }
-        return drainedOffset == state.getOffset() ? Shard.NO_DEADLINE : nextSendNanos;
+        return drainedOffset == state.getOffset() ? Instants.NO_DEADLINE : nextSendNanos;
     }
 
     private boolean canSend(PartitionState state, int destination, Subscription subscription, long nowNanos) {

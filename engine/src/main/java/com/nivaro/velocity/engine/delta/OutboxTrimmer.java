@@ -1,9 +1,8 @@
 package com.nivaro.velocity.engine.delta;
 
-import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.engine.write.EntryProposer;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -42,9 +41,9 @@ public final class OutboxTrimmer {
         }
     }
 
-    public void proposeTrim(PartitionState state, EntryProposer proposer, long nowNanos) {
+    public void proposeTrim(PartitionState state, CommandLog log, long nowNanos) {
         if (tryBeginAttempt(state, nowNanos)) {
-            proposer.addInternalCommand(entry -> state.writeTrimCommand(deliveredSequences, entry), nowNanos);
+            log.addInternalCommand(entry -> state.writeTrimCommand(deliveredSequences, entry), nowNanos);
         }
     }
 
@@ -63,7 +62,7 @@ public final class OutboxTrimmer {
         if (nowNanos < nextAttemptNanos) {
             return false;
         }
-        nextAttemptNanos = Shard.getNextMultiple(nowNanos, INTERVAL_NANOS);
+        nextAttemptNanos = Instants.getNextMultiple(nowNanos, INTERVAL_NANOS);
         return findTrimmableDestinations(state).findAny().isPresent();
     }
 

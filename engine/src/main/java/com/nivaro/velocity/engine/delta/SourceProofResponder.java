@@ -11,7 +11,7 @@ import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 
 /** Answers {@link SourceProofRounds} for one source replica. A proof is a linearizable read of its outbox numbers. */
-public final class SourceProofResponder {
+final class SourceProofResponder {
     private static final int MAX_WAITING_REQUESTS = 4096;
 
     /** If a destination lags by more deltas than this, all its reads wait for the earlier ones. */
@@ -32,7 +32,7 @@ public final class SourceProofResponder {
     private final OutboxTrimmer trimmer;
     private final ArrayDeque<ProofRequest> requests = new ArrayDeque<>();
 
-    public SourceProofResponder(
+    SourceProofResponder(
             ShardContext context, int partition, RaftReplica raft, DeltaSender deltaSender, OutboxTrimmer trimmer) {
         this.context = context;
         this.partition = partition;
@@ -41,7 +41,7 @@ public final class SourceProofResponder {
         this.trimmer = trimmer;
     }
 
-    public void receiveRequest(int fromNodeId, ByteReader body, long nowNanos) {
+    void receiveRequest(int fromNodeId, ByteReader body, long nowNanos) {
         long incarnation = body.readLong();
         long round = body.readLong();
         int[] destinations = new int[body.readCount()];
@@ -67,7 +67,7 @@ public final class SourceProofResponder {
                 fromNodeId, incarnation, round, destinations, deliveredSequences, raft.requestFreshnessRound()));
     }
 
-    public void sendProofs(PartitionState state) {
+    void sendProofs(PartitionState state) {
         while (!requests.isEmpty() && requests.getFirst().requiredRaftRound() <= raft.getConfirmedRound()) {
             ProofRequest request = requests.remove();
             ByteWriter body = context.messenger()

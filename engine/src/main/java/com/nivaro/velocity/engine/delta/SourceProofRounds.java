@@ -1,13 +1,11 @@
 package com.nivaro.velocity.engine.delta;
 
-import com.nivaro.velocity.engine.Replica;
-import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.LayoutHolder;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.PeerMessenger;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.host.ShardConfig;
-import com.nivaro.velocity.engine.write.DeltaReceiver;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -15,6 +13,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,12 +71,12 @@ public final class SourceProofRounds {
         return lastStartNanos + 1;
     }
 
-    /** Starts a round for this shard's {@code replicas} if one is due, and returns the next deadline. */
-    public long poll(List<Replica> replicas, long nowNanos) {
-        if (replicas.isEmpty()) {
-            return Shard.NO_DEADLINE;
+    /** Starts a round for this shard's {@code destinations} if one is due, and returns the next deadline. */
+    public long poll(List<? extends DeltaDestination> destinations, long nowNanos) {
+        if (destinations.isEmpty()) {
+            return Instants.NO_DEADLINE;
         }
-        int entryCount = unansweredRounds.length * (ENTRIES_PER_MESSAGE + replicas.size());
+        int entryCount = unansweredRounds.length * (ENTRIES_PER_MESSAGE + destinations.size());
         requestedIntervalNanos = Math.min(entryCount * INTERVAL_NANOS_PER_ENTRY, BACKGROUND_INTERVAL_NANOS);
         if (nowNanos >= getNextStartNanos()) {
             lastStartNanos = nowNanos;
@@ -88,11 +87,11 @@ public final class SourceProofRounds {
             zoneIndex = layout.findNode(nodeId) == null ? 0 : layout.getZoneIndex(nodeId);
             for (int source = 0; source < unansweredRounds.length; source++) {
                 NodeAddress zoneReplica = layout.getReplicas(source).get(zoneIndex);
-                sendRequest(zoneReplica.id(), source, replicas);
+                sendRequest(zoneReplica.id(), source, destinations);
                 unansweredRounds[source] = Math.min(unansweredRounds[source], nowNanos);
                 if (nowNanos - unansweredRounds[source] > SILENCE_TIMEOUT_NANOS
                         || !messenger.isWritable(zoneReplica.id())) {
-                    sendFallbackRequest(layout.getHolders(source), zoneReplica, source, replicas);
+                    sendFallbackRequest(layout.getHolders(source), zoneReplica, source, destinations);
                 }
             }
         }
@@ -104,7 +103,7 @@ public final class SourceProofRounds {
             ShardContext context,
             int fromNodeId,
             ByteReader body,
-            @Nullable Replica[] replicasByPartition,
+            IntFunction<@Nullable DeltaDestination> destinations,
             long nowNanos) {
         if (body.readLong() != incarnation) {
             return;
@@ -117,20 +116,22 @@ public final class SourceProofRounds {
             unansweredRounds[source] = ANSWERED;
         }
         while (body.hasRemaining()) {
-            Replica replica = replicasByPartition[context.readPartition(body)];
+            DeltaDestination destination = destinations.apply(context.readPartition(body));
             long lastSequence = body.readVarLong();
             long trimmedSequence = body.readVarLong();
             byte[] keyFingerprints = body.readSizedBytes();
-            if (replica != null) {
-                replica.getReads()
-                        .addSourceProof(source, new SourceProof(round, sourceOffset, lastSequence, keyFingerprints));
-                replica.skipLostDeltas(source, trimmedSequence, nowNanos);
+            if (destination != null) {
+                SourceProof proof = new SourceProof(round, sourceOffset, lastSequence, keyFingerprints);
+                destination.receiveProof(source, proof, trimmedSequence, nowNanos);
             }
         }
     }
 
     private void sendFallbackRequest(
-            List<NodeAddress> holders, NodeAddress zoneReplica, int source, List<Replica> destinations) {
+            List<NodeAddress> holders,
+            NodeAddress zoneReplica,
+            int source,
+            List<? extends DeltaDestination> destinations) {
         List<NodeAddress> fallbackReplicas =
                 holders.stream().filter(node -> !node.equals(zoneReplica)).toList();
         sendRequest(
@@ -142,7 +143,7 @@ public final class SourceProofRounds {
         hasUnreachableSource |= holders.stream().noneMatch(node -> messenger.isConnected(node.id()));
     }
 
-    private void sendRequest(int toNodeId, int source, List<Replica> destinations) {
+    private void sendRequest(int toNodeId, int source, List<? extends DeltaDestination> destinations) {
         messenger
                 .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, toNodeId, source)
                 .writeLong(incarnation)
@@ -152,10 +153,10 @@ public final class SourceProofRounds {
         messenger.endMessage();
     }
 
-    private static void writeDestinationProgress(Replica destination, int source, ByteWriter writer) {
+    private static void writeDestinationProgress(DeltaDestination destination, int source, ByteWriter writer) {
         DeltaReceiver receiver = destination.findDeltaReceiver();
         writer.writeVarLong(destination.getPartition())
-                .writeVarLong(destination.getState().getDeliveredSequence(source))
+                .writeVarLong(destination.getDeliveredSequence(source))
                 .writeBoolean(receiver != null);
         if (receiver != null) {
             writer.writeVarLong(receiver.reportLoggedSequence(source));
@@ -163,6 +164,6 @@ public final class SourceProofRounds {
     }
 
     private long getNextStartNanos() {
-        return Shard.getNextMultiple(lastStartNanos, requested ? requestedIntervalNanos : BACKGROUND_INTERVAL_NANOS);
+        return Instants.getNextMultiple(lastStartNanos, requested ? requestedIntervalNanos : BACKGROUND_INTERVAL_NANOS);
     }
 }

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.engine.forwarding;
 
-import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.request.Request;
@@ -138,7 +138,7 @@ public final class WriteForwarder {
     /** Sends the open batch, ends the writes that have timed out, and returns the next deadline. */
     public long poll(long nowNanos) {
         if (isIdle()) {
-            return Shard.NO_DEADLINE;
+            return Instants.NO_DEADLINE;
         }
         sendBatch();
         long ownerChangeDeadlineNanos = ownerChangeNanos + OWNER_CHANGE_TIMEOUT_NANOS;
@@ -150,7 +150,7 @@ public final class WriteForwarder {
         abandonRequests(cutoffNanos);
         // A new owner commits or replaces the entries of earlier epochs, which settles their writes.
         abandonEntries(raft.getOwnerNodeId() == NodeAddress.NO_NODE ? cutoffNanos : timeoutCutoffNanos);
-        return Shard.NO_DEADLINE;
+        return Instants.NO_DEADLINE;
     }
 
     public boolean isIdle() {

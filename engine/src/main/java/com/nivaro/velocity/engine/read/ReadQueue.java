@@ -1,10 +1,11 @@
 package com.nivaro.velocity.engine.read;
 
-import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.ClockSampler;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.SourceProof;
+import com.nivaro.velocity.engine.delta.SourceProofRounds;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.request.QueueAdmission;
 import com.nivaro.velocity.engine.request.Request;
@@ -72,6 +73,7 @@ public final class ReadQueue {
 
     public ReadQueue(
             ShardContext context,
+            SourceProofRounds rounds,
             PrimaryFreshness primaryFreshness,
             PartitionStorage storage,
             Checkpointer checkpointer,
@@ -83,7 +85,7 @@ public final class ReadQueue {
         admission = new QueueAdmission(context.config().options().maxPendingRequests());
         state = primaryFreshness.state();
         secondaryFreshness = new SecondaryFreshness(
-                context.sourceProofRounds(),
+                rounds,
                 state,
                 primaryFreshness.ownPartition(),
                 context.getLayout().getPartitionCount());
@@ -125,7 +127,7 @@ public final class ReadQueue {
     /** Answers the reads that are ready or have timed out, and returns the next deadline. */
     public long poll(long nowNanos) {
         if (waitingReads.isEmpty()) {
-            return Shard.NO_DEADLINE;
+            return Instants.NO_DEADLINE;
         }
         long nextScanNanos = lastScanNanos + waitingReads.size() * SCAN_INTERVAL_NANOS_PER_READ;
         if (nowNanos < nextScanNanos) {
@@ -139,7 +141,7 @@ public final class ReadQueue {
                 advanceRead(read, nowNanos);
             }
         }
-        return waitingReads.isEmpty() ? Shard.NO_DEADLINE : nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
+        return waitingReads.isEmpty() ? Instants.NO_DEADLINE : nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
     }
 
     /** Refuses all reads from now on, because the state is about to be replaced or removed. */

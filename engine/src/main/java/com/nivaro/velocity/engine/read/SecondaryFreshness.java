@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine.read;
 
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.delta.SourceProof;
 import com.nivaro.velocity.engine.delta.SourceProofRounds;
 import com.nivaro.velocity.processor.PartitionState;
@@ -29,7 +30,7 @@ final class SecondaryFreshness implements Freshness {
 
     private final long[] confirmedRounds;
     private final long[] confirmedOffsets;
-    private long confirmedRound = NEVER;
+    private long confirmedRound = Instants.NEVER;
     private long confirmedAtOffset = -1;
     private int blockingSource;
 
@@ -43,7 +44,7 @@ final class SecondaryFreshness implements Freshness {
         awaitedSequences = new long[partitionCount];
         Arrays.fill(awaitedSequences, NO_PROOF);
         confirmedRounds = new long[partitionCount];
-        Arrays.fill(confirmedRounds, NEVER);
+        Arrays.fill(confirmedRounds, Instants.NEVER);
         confirmedOffsets = new long[partitionCount];
     }
 

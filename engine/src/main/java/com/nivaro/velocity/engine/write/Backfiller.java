@@ -1,8 +1,8 @@
 package com.nivaro.velocity.engine.write;
 
-import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.BackfillPacer;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.PartitionStorage;
@@ -63,7 +63,7 @@ final class Backfiller implements ClientSession {
             return nowNanos;
         }
         if (!hasWork || isBatchRunning || checkpointer.getCheckpointIndex() < requiredCheckpointIndex) {
-            return Shard.NO_DEADLINE;
+            return Instants.NO_DEADLINE;
         }
         if (isShortOfResources()) {
             return nowNanos + BackfillPacer.INTERVAL_NANOS;
@@ -72,7 +72,7 @@ final class Backfiller implements ClientSession {
             return context.backfillPacer().getNextBatchNanos();
         }
         startBatch(nowNanos);
-        return Shard.NO_DEADLINE;
+        return Instants.NO_DEADLINE;
     }
 
     @Override

@@ -1,7 +1,8 @@
 package com.nivaro.velocity.engine.write;
 
-import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.context.ClusterClock;
+import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
@@ -17,7 +18,7 @@ import java.util.function.Consumer;
  * Collects an owner's commands into log entries and stamps them with log time. An entry is proposed as soon as the
  * previous one is durable here, so batches grow with load and an idle partition adds no delay.
  */
-public final class EntryProposer {
+public final class EntryProposer implements CommandLog {
     /** The followers can commit without the owner's disk, so a slow fsync holds an entry back for at most this long. */
     private static final long MAX_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -52,8 +53,8 @@ public final class EntryProposer {
         return logTime;
     }
 
-    /** Returns whether log time has to be set back or to jump, which all other commands wait for. */
-    boolean isSteppingTime() {
+    @Override
+    public boolean isSteppingTime() {
         return isTimeStepPending
                 || clock.refutes(logTime)
                 || (clock.getTimeMillis() - logTime >= MIN_JUMP_MILLIS && logTime > 0 && state.hasRetention());
@@ -78,7 +79,7 @@ public final class EntryProposer {
         countCommand(nowNanos);
     }
 
-    /** Adds the one command that {@code commandEncoder} writes. Nothing is added if it throws. */
+    @Override
     public void addInternalCommand(Consumer<ByteWriter> commandEncoder, long nowNanos) {
         stampEntry();
         int previousSize = openEntry.getSize();
@@ -94,13 +95,13 @@ public final class EntryProposer {
     /** Proposes the open entry if it is due, and returns the next deadline. */
     long poll(long nowNanos) {
         if (openCommandCount == 0) {
-            return Shard.NO_DEADLINE;
+            return Instants.NO_DEADLINE;
         }
         if (raft.getDurableIndex() < raft.getLastIndex() && nowNanos < lastProposalNanos + MAX_OPEN_NANOS) {
             return lastProposalNanos + MAX_OPEN_NANOS;
         }
         proposeEntry(nowNanos);
-        return Shard.NO_DEADLINE;
+        return Instants.NO_DEADLINE;
     }
 
     /** Returns the requests of the entry at {@code index}, which is the next to be applied. */

@@ -1,10 +1,12 @@
 package com.nivaro.velocity.engine.write;
 
-import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.ClusterClock;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.delta.DeltaReceiver;
 import com.nivaro.velocity.engine.delta.OutboxTrimmer;
+import com.nivaro.velocity.engine.delta.SourceProofRounds;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.processor.PartitionState;
@@ -42,6 +44,7 @@ public final class Owner {
 
     public Owner(
             ShardContext context,
+            SourceProofRounds rounds,
             RaftReplica raft,
             PartitionState state,
             PartitionStorage storage,
@@ -56,7 +59,7 @@ public final class Owner {
         lookups = new RecordLookups(state, storage);
         latches = new RecordLatches(lookups::addWrite);
         proposer = new EntryProposer(raft, context.clock(), state, nowNanos);
-        deltaReceiver = new DeltaReceiver(context, state, proposer);
+        deltaReceiver = new DeltaReceiver(context.getLayout().getPartitionCount(), rounds, state, proposer);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
@@ -90,7 +93,7 @@ public final class Owner {
     /** Turns input into log entries, before replication is polled. Returns the next deadline. */
     public long proposeCommands(long nowNanos) {
         if (!raft.canPropose()) {
-            return Shard.NO_DEADLINE;
+            return Instants.NO_DEADLINE;
         }
         if (proposer.isSteppingTime()) {
             proposer.proposeTimeStep(nowNanos);
@@ -117,7 +120,7 @@ public final class Owner {
 
     /** Acts on the entries that were applied, after replication is polled. Returns the next deadline. */
     public long poll(long nowNanos) {
-        long deadline = isChangingSchema() ? Shard.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
+        long deadline = isChangingSchema() ? Instants.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
         deadline = Math.min(deadline, lookups.poll(nowNanos));
         return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
                         && raft.canPropose()

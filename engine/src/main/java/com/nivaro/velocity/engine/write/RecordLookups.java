@@ -1,6 +1,6 @@
 package com.nivaro.velocity.engine.write;
 
-import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.processor.PartitionState;
 import java.util.ArrayDeque;
@@ -55,7 +55,7 @@ final class RecordLookups {
     /** Starts a batch if one is due, and returns the next deadline. */
     long poll(long nowNanos) {
         if (queuedWrites.isEmpty() || runningBatchCount == MAX_RUNNING_BATCHES) {
-            return Shard.NO_DEADLINE;
+            return Instants.NO_DEADLINE;
         }
         if (runningBatchCount > 0 && nowNanos < lastStartNanos + SLOW_BATCH_NANOS) {
             return lastStartNanos + SLOW_BATCH_NANOS;
@@ -64,7 +64,7 @@ final class RecordLookups {
         lastStartNanos = nowNanos;
         readRecords(queuedWrites, () -> runningBatchCount--);
         queuedWrites = new ArrayList<>();
-        return Shard.NO_DEADLINE;
+        return Instants.NO_DEADLINE;
     }
 
     /** Returns the next write whose records are all known and current, or null. Its command must be written at once. */

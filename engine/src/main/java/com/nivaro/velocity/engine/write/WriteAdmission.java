@@ -1,6 +1,6 @@
 package com.nivaro.velocity.engine.write;
 
-import com.nivaro.velocity.engine.Replica;
+import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.request.QueueAdmission;
 import com.nivaro.velocity.engine.request.Request;
@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a replica takes a write, validates it, and passes it to the {@link Owner} once that is ready. */
@@ -19,14 +20,17 @@ public final class WriteAdmission {
     private static final String TOO_MANY_WRITES = "the partition has too many pending writes";
 
     private final ShardContext context;
-    private final Replica replica;
+    private final ReplicaState replicaState;
+    private final Supplier<@Nullable Owner> currentOwner;
     private final RaftReplica raft;
     private final QueueAdmission queue;
     private final DeferredWrites deferredWrites = new DeferredWrites();
 
-    public WriteAdmission(ShardContext context, Replica replica, RaftReplica raft) {
+    public WriteAdmission(
+            ShardContext context, RaftReplica raft, ReplicaState replicaState, Supplier<@Nullable Owner> currentOwner) {
         this.context = context;
-        this.replica = replica;
+        this.replicaState = replicaState;
+        this.currentOwner = currentOwner;
         this.raft = raft;
         queue = new QueueAdmission(context.config().options().maxPendingRequests());
     }
@@ -43,7 +47,7 @@ public final class WriteAdmission {
             return;
         }
         Request admitted = queue.admitRequest(request, PendingWrite.computeWeight(body.getRemaining()), pendingWeight);
-        Owner owner = replica.getOwner();
+        Owner owner = currentOwner.get();
         if (owner == null || owner.isChangingSchema() || !deferredWrites.isEmpty()) {
             deferredWrites.addWrite(type, admitted, body);
         } else {
@@ -71,28 +75,29 @@ public final class WriteAdmission {
 
     /** Returns why the owner refuses deltas too, or null if it does not. */
     public @Nullable String findLogOverload() {
-        if (replica.getOwner() != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
+        if (currentOwner.get() != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
             return "replication is behind";
         }
-        return replica.getCheckpointer().isBehind()
+        return replicaState.getCheckpointer().isBehind()
                 ? "checkpoints are behind"
                 : context.host().getResourceShortage();
     }
 
     private @Nullable String findStateOverload() {
-        if (replica.getState().getOutboxBytes() > context.config().options().maxOutboxBytes()) {
+        if (replicaState.getState().getOutboxBytes()
+                > context.config().options().maxOutboxBytes()) {
             return "too many secondary-key updates wait for an unavailable partition";
         }
         return findLogOverload();
     }
 
     private int getPendingWeight() {
-        Owner owner = replica.getOwner();
+        Owner owner = currentOwner.get();
         return deferredWrites.getWeight() + (owner == null ? 0 : owner.getPendingWeight());
     }
 
     private void prepareWrite(Owner owner, FrameType type, Request request, ByteReader body) {
-        PartitionState state = replica.getState();
+        PartitionState state = replicaState.getState();
         int bodyBytes = body.getRemaining();
         try {
             owner.addWrite(

@@ -1,8 +1,5 @@
-package com.nivaro.velocity.engine.write;
+package com.nivaro.velocity.engine.delta;
 
-import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.engine.delta.DeltaSender;
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -12,7 +9,7 @@ import java.util.Arrays;
 /** Logs the deltas that reach an owner, in order per source. */
 public final class DeltaReceiver {
     private final PartitionState state;
-    private final EntryProposer proposer;
+    private final CommandLog log;
     private final SourceProofRounds rounds;
 
     /** By source: the last delta that is applied or in an entry of this epoch. */
@@ -21,18 +18,18 @@ public final class DeltaReceiver {
     /** By source: the logged sequence number in the last subscription. */
     private final long[] reportedSequences;
 
-    DeltaReceiver(ShardContext context, PartitionState state, EntryProposer proposer) {
+    public DeltaReceiver(int partitionCount, SourceProofRounds rounds, PartitionState state, CommandLog log) {
         this.state = state;
-        this.proposer = proposer;
-        loggedSequences = new long[context.getLayout().getPartitionCount()];
+        this.log = log;
+        loggedSequences = new long[partitionCount];
         Arrays.setAll(loggedSequences, state::getDeliveredSequence);
         reportedSequences = loggedSequences.clone();
-        rounds = context.sourceProofRounds();
+        this.rounds = rounds;
         rounds.requestRound();
     }
 
     /** Returns the sequence number after which a subscription to {@code source} continues. */
-    public long reportLoggedSequence(int source) {
+    long reportLoggedSequence(int source) {
         reportedSequences[source] = loggedSequences[source];
         return loggedSequences[source];
     }
@@ -48,11 +45,11 @@ public final class DeltaReceiver {
         if (header.previousSequence() > loggedSequences[source]
                 || header.schemaVersion() > state.getSchema().getRevision()) {
             rounds.requestRound();
-        } else if (proposer.isSteppingTime()) {
+        } else if (log.isSteppingTime()) {
             // The step waits until the log is idle, so this batch must be sent again too.
             rounds.requestRound();
         } else if (header.lastSequence() > loggedSequences[source]) {
-            proposer.addInternalCommand(entry -> state.writeDeliverCommand(batch, entry), nowNanos);
+            log.addInternalCommand(entry -> state.writeDeliverCommand(batch, entry), nowNanos);
             loggedSequences[source] = header.lastSequence();
             if (loggedSequences[source] - reportedSequences[source] > DeltaSender.MAX_UNLOGGED_DELTAS / 2) {
                 rounds.requestRound();
@@ -66,7 +63,7 @@ public final class DeltaReceiver {
      */
     public void skipLostDeltas(int source, long trimmedSequence, long nowNanos) {
         if (trimmedSequence > loggedSequences[source]) {
-            proposer.addInternalCommand(entry -> state.writeSkipCommand(source, trimmedSequence, entry), nowNanos);
+            log.addInternalCommand(entry -> state.writeSkipCommand(source, trimmedSequence, entry), nowNanos);
             loggedSequences[source] = trimmedSequence;
         }
     }

@@ -1,0 +1,67 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.engine.context.PeerMessageType;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.delta.DeltaDestination;
+import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.host.ShardConfig;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the envelope of a message from another node or shard, and passes the message to its receiver. */
+final class PeerDispatcher {
+    private final ShardContext context;
+    private final ReplicaSet replicas;
+    private final InputClock inputClock;
+    private final SourceProofRounds rounds;
+    private final IntFunction<@Nullable DeltaDestination> destinations;
+
+    PeerDispatcher(ShardContext context, ReplicaSet replicas, InputClock inputClock, SourceProofRounds rounds) {
+        this.context = context;
+        this.replicas = replicas;
+        this.inputClock = inputClock;
+        this.rounds = rounds;
+        destinations = replicas::findReplica;
+    }
+
+    void receivePeerFrame(ByteReader frame) {
+        PeerMessageType type = PeerMessageType.read(frame);
+        int fromNodeId = frame.readVarInt();
+        int partition = context.readPartition(frame);
+        ClusterLayout layout = context.getLayout();
+        if (layout.findNode(fromNodeId) == null) {
+            return;
+        }
+        Replica replica = replicas.findReplica(partition);
+        if (type == PeerMessageType.CLOCK_REQUEST) {
+            context.clockSampler().receiveRequest(fromNodeId, partition, frame);
+            return;
+        }
+        if (replica == null) {
+            ShardConfig config = context.config();
+            if (layout.hasReplica(partition, config.nodeId())
+                    && layout.getShardIndex(partition, config.nodeId(), config.shardCount()) != config.shardIndex()) {
+                context.messenger().sendMessage(type, fromNodeId, config.nodeId(), partition, frame);
+            }
+            return;
+        }
+        switch (type) {
+            case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, inputClock.readNanos());
+            case CLOCK_REQUEST -> {}
+            case CLOCK_REPLY -> context.clockSampler().receiveReply(fromNodeId, frame);
+            case DELTA_BATCH -> replica.receiveDeltaBatch(frame, inputClock.readNanos());
+            case DELIVERED_DELTAS -> replica.getDeltaSource().getTrimmer().receiveDeliveries(frame);
+            case FORWARDED_WRITES ->
+                replica.getWrites()
+                        .getForwardedWriteReceiver()
+                        .receiveWrites(fromNodeId, frame, inputClock.readNanos());
+            case LOGGED_WRITES -> replica.getWrites().getForwarder().receiveLoggedWrites(frame, inputClock.readNanos());
+            case REFUSED_WRITES -> replica.getWrites().getForwarder().receiveRefusals(frame, replica.getState());
+            case SOURCE_PROOF_REQUEST ->
+                replica.getDeltaSource().receiveProofRequest(fromNodeId, frame, inputClock.readNanos());
+            case SOURCE_PROOF -> rounds.receiveProof(context, fromNodeId, frame, destinations, inputClock.readNanos());
+        }
+    }
+}

@@ -1,0 +1,60 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.engine.context.PeerMessageType;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.raft.context.RaftHost;
+
+/** The part of {@link RaftHost} that needs no state of the replica: its messages, and the condition of its node. */
+abstract class ShardRaftHost implements RaftHost {
+    final ShardContext context;
+    final SourceProofRounds rounds;
+    final int partition;
+
+    ShardRaftHost(ShardContext context, SourceProofRounds rounds, int partition) {
+        this.context = context;
+        this.rounds = rounds;
+        this.partition = partition;
+    }
+
+    @Override
+    public ByteWriter beginMessage(int nodeId) {
+        return context.messenger().beginMessage(PeerMessageType.REPLICATION, nodeId, partition);
+    }
+
+    @Override
+    public void endMessage(int nodeId) {
+        context.messenger().endMessage();
+    }
+
+    @Override
+    public boolean isWritable(int nodeId) {
+        return context.messenger().isWritable(nodeId);
+    }
+
+    @Override
+    public boolean isReachable(int nodeId) {
+        return context.host().isReachable(nodeId);
+    }
+
+    @Override
+    public boolean hasUnreachableSource() {
+        return rounds.hasUnreachableSource();
+    }
+
+    @Override
+    public boolean isShortOfResources() {
+        return context.host().getResourceShortage() != null;
+    }
+
+    @Override
+    public boolean isNodeCatchingUp() {
+        return context.host().isNodeCatchingUp();
+    }
+
+    @Override
+    public long getReturnOffsetNanos() {
+        return FailbackSchedule.computeOffsetNanos(context.getLayout(), partition);
+    }
+}

@@ -1,0 +1,90 @@
+package com.nivaro.velocity.engine;
+
+import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.request.RequestMeters;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.raft.RaftReplica;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Describes a shard and its replicas for {@code velocity status} and for metrics. */
+final class StatusReporter {
+    private final ShardContext context;
+    private final ReplicaSet replicas;
+    private final RequestMeters meters;
+
+    StatusReporter(ShardContext context, ReplicaSet replicas, RequestMeters meters) {
+        this.context = context;
+        this.replicas = replicas;
+        this.meters = meters;
+    }
+
+    ShardStatus getStatus() {
+        long nowNanos = context.host().getMonotonicNanos();
+        Map<String, Long> counters = new TreeMap<>();
+        counters.put("request_count", meters.getRequestCount());
+        for (Replica replica : replicas.getAll()) {
+            counters.merge("key_count", replica.getState().getKeyCount(), Long::sum);
+            counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
+            counters.merge("uncheckpointed_bytes", replica.getState().getUncheckpointedBytes(), Long::sum);
+        }
+        context.host().addCounters(counters);
+        return new ShardStatus(
+                Stream.concat(
+                                replicas.getAll().stream().map(replica -> getStatus(replica, nowNanos)),
+                                context.host().getMetadataReplicas().stream())
+                        .toList(),
+                counters);
+    }
+
+    ShardGauges getGauges() {
+        long nowNanos = context.clockSampler().readClocks();
+        return new ShardGauges(
+                replicas.getAll().stream()
+                        .map(replica -> getGauges(replica, nowNanos))
+                        .toList(),
+                context.clock().isKnown()
+                        ? context.host().getWallMillis() - context.clock().getTimeMillis()
+                        : 0);
+    }
+
+    private ShardStatus.Replica getStatus(Replica replica, long nowNanos) {
+        RaftReplica raft = replica.getRaft();
+        PartitionState state = replica.getState();
+        String overload = raft.isOwner() ? replica.getWrites().getAdmission().findWriteOverload() : null;
+        String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
+        if (problem == null && raft.getProblem().isEmpty()) {
+            problem = context.clockSampler().findProblem(state, nowNanos);
+        }
+        return new ShardStatus.Replica(
+                replica.getPartition(),
+                raft.getRoleName(),
+                raft.getEpoch(),
+                raft.getOwnerNodeId(),
+                state.getOffset(),
+                computeStalenessMillis(raft.getFreshInstantNanos(), nowNanos),
+                overload == null
+                        ? Objects.requireNonNullElseGet(problem, raft::getProblem)
+                        : "refuses writes: " + overload);
+    }
+
+    private ShardGauges.Replica getGauges(Replica replica, long nowNanos) {
+        PartitionState state = replica.getState();
+        return new ShardGauges.Replica(
+                getStatus(replica, nowNanos),
+                computeStalenessMillis(replica.getReads().getSecondaryFreshInstantNanos(), nowNanos),
+                state.getKeyCount(),
+                state.getOutboxBytes(),
+                replica.getDeltaSource().getOutboxAge().getAgeNanos(nowNanos),
+                state.getUncheckpointedBytes());
+    }
+
+    private static long computeStalenessMillis(long freshNanos, long nowNanos) {
+        return freshNanos == Instants.NEVER ? -1 : TimeUnit.NANOSECONDS.toMillis(nowNanos - freshNanos);
+    }
+}

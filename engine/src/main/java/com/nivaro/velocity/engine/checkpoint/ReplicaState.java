@@ -1,0 +1,150 @@
+package com.nivaro.velocity.engine.checkpoint;
+
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.context.TrackedStorage;
+import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.raft.RaftReplica;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The applied state of a replica, with its checkpoints and backups. A replica that has fallen behind the log replaces
+ * the state with a peer's checkpoint, so callers must not keep what the getters return beyond {@link Listener}'s calls.
+ */
+public final class ReplicaState implements AutoCloseable {
+    /** Told when a peer's checkpoint replaces the state. */
+    public interface Listener {
+        /** The state must not be read until {@link #onFetchCompleted}. */
+        void onFetchStarted(VelocityException reason);
+
+        /** The state can be read again. It is the previous one if the fetch has failed. */
+        void onFetchCompleted(long nowNanos);
+    }
+
+    private final ShardContext context;
+    private final RaftReplica raft;
+    private final TrackedStorage storage;
+    private final Listener listener;
+
+    private PartitionState state;
+    private Checkpointer checkpointer;
+    private BackupRecorder backupRecorder;
+    private int fetchSourceNodeId = NodeAddress.NO_NODE;
+    private boolean fetchRunning;
+
+    public ReplicaState(
+            ShardContext context,
+            RaftReplica raft,
+            TrackedStorage storage,
+            RestoredCheckpoint checkpoint,
+            Listener listener,
+            long nowNanos) {
+        this.context = context;
+        this.raft = raft;
+        this.storage = storage;
+        this.listener = listener;
+        state = checkpoint.state();
+        attachState(checkpoint.point().index(), nowNanos);
+    }
+
+    public PartitionState getState() {
+        return state;
+    }
+
+    public Checkpointer getCheckpointer() {
+        return checkpointer;
+    }
+
+    public TrackedStorage getStorage() {
+        return storage;
+    }
+
+    /** Passes an entry to a running backup, before it is applied. */
+    public void recordEntry(long index, long epoch, byte[] payload, int offset) {
+        backupRecorder.recordEntry(index, epoch, payload, offset);
+    }
+
+    public void requestCheckpoint(Request request) {
+        requireNoFetch();
+        checkpointer.requestCheckpoint(request);
+    }
+
+    public void receiveBackupStep(Request request, ByteReader body, long nowNanos) {
+        requireNoFetch();
+        backupRecorder.receiveStep(request, body, nowNanos);
+    }
+
+    /** Copies the checkpoint of {@code sourceNodeId} once no checkpoint is being written here. */
+    public void requestFetch(int sourceNodeId) {
+        fetchSourceNodeId = sourceNodeId;
+    }
+
+    public void poll(long nowNanos) {
+        if (fetchSourceNodeId != NodeAddress.NO_NODE && checkpointer.isIdle()) {
+            startFetch();
+        }
+        if (!fetchRunning) {
+            checkpointer.poll(nowNanos);
+            backupRecorder.poll(nowNanos);
+        }
+    }
+
+    /** Refuses the requests that wait for a checkpoint or a backup, because the replica has moved. */
+    public void beginRemoval(VelocityException reason) {
+        checkpointer.refuseWaiters(reason);
+        backupRecorder.abortRecording("it has moved to another node");
+    }
+
+    @Override
+    public void close() {
+        state.close();
+    }
+
+    private void attachState(long checkpointIndex, long nowNanos) {
+        context.schemas().adoptApplied(state.getSchema());
+        checkpointer = new Checkpointer(context, raft, state, storage, checkpointIndex, nowNanos);
+        backupRecorder = new BackupRecorder(
+                raft, storage, checkpointer, context.getLayout().getPartitionCount());
+    }
+
+    private void requireNoFetch() {
+        if (fetchRunning) {
+            throw createFetchRefusal();
+        }
+    }
+
+    private void startFetch() {
+        backupRecorder.abortRecording("it fell behind and copies a checkpoint from a peer");
+        int sourceNodeId = fetchSourceNodeId;
+        fetchSourceNodeId = NodeAddress.NO_NODE;
+        fetchRunning = true;
+        listener.onFetchStarted(createFetchRefusal());
+        storage.fetchCheckpoint(sourceNodeId, raft.getMinimumFetchIndex(), this::completeFetch);
+    }
+
+    private void completeFetch(@Nullable RestoredCheckpoint checkpoint) {
+        long nowNanos = context.host().getMonotonicNanos();
+        fetchRunning = false;
+        if (checkpoint == null) {
+            attachState(checkpointer.getCheckpointIndex(), nowNanos);
+            listener.onFetchCompleted(nowNanos);
+            raft.onCheckpointFetchFailed(nowNanos);
+        } else {
+            state.close();
+            state = checkpoint.state();
+            attachState(checkpoint.point().index(), nowNanos);
+            listener.onFetchCompleted(nowNanos);
+            raft.installCheckpoint(checkpoint.point(), nowNanos);
+            context.host().getObserver().addFetchedCheckpoint();
+        }
+    }
+
+    private static VelocityException createFetchRefusal() {
+        return new VelocityException(ErrorCode.POSITION_NOT_REACHED, "the replica is copying a checkpoint from a peer");
+    }
+}
