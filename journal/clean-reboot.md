@@ -24,7 +24,7 @@ a second zone stopped every partition until an operator accepted data loss, alth
 
 The replica can therefore never write again before the peer has used up the certificate. The code departs from the model in one point: a repeated request
 of the same incarnation gets the same unbound certificate, or a retransmission would invalidate the one that is being synced. A replica in a joint
-configuration does not suspend.
+configuration does not suspend, and a peer in one confirms no certificate, because the change can end without that peer ([review](review-of-fixes.md)).
 
 ## Evidence
 

@@ -4,9 +4,13 @@ import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.UNVERIFIED;
 import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.message.Message;
+import com.nivaro.velocity.raft.quorum.Configuration;
 import com.nivaro.velocity.raft.quorum.Member;
 import com.nivaro.velocity.raft.quorum.Membership;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,6 +102,41 @@ class CleanRebootTest {
         group.getNode(3).isRunning = false;
         node.reboot();
         assertWaitsForThirdNode();
+    }
+
+    /** Node 4 replaces node 1, which sees the joint configuration before it issues the certificate, and no later one. */
+    @Test
+    void refusesACopyOfTheDiskWhoseCertificateComesFromALeavingPeer() {
+        TestGroup moving = new TestGroup(RaftOptions.DEFAULTS, "a", "b", "c", "a");
+        TestNode rebooted = moving.getNode(2);
+        moving.commitValue(1);
+        moving.runForMillis(50);
+        List<Member> targetVoters = List.of(new Member(4, "a"), new Member(2, "b"), new Member(3, "c"));
+        moving.isMessageLost = (nodeId, message) -> nodeId == 2 && message instanceof Message.Append;
+        moving.membership = new Membership(moving.membership.voters(), 0, targetVoters, 1, List.of(1, 2, 3, 4), 3);
+        moving.nodes.forEach(each -> each.replica.setMembership(moving.membership));
+        moving.waitUntil(() -> moving.getReplica(1).getVoterIds().contains(4));
+        rebooted.isPeerReachable = nodeId -> nodeId == 1;
+        moving.waitUntil(rebooted.replica::prepareReboot);
+        Runnable oldDisk = rebooted.copyDisk();
+        rebooted.isPeerReachable = _ -> true;
+        rebooted.isRunning = false;
+
+        byte[] finalPayload = new Configuration(1, targetVoters, List.of()).encodePayload();
+        moving.isMessageLost = (nodeId, message) -> nodeId == 1
+                && message instanceof Message.Append append
+                && append.batch().entries().stream().anyMatch(entry -> Arrays.equals(entry.payload(), finalPayload));
+        moving.waitUntil(() -> moving.waitForOwner().replica.getCompletedTargetVersion() == 1);
+        moving.getNode(1).isPaused = true;
+        rebooted.reboot();
+        moving.waitUntil(() -> rebooted.isMarkedVerified);
+        moving.commitValue(2);
+
+        moving.isLinkCut = (from, to) -> from > 2 || to > 2;
+        moving.getNode(1).isPaused = false;
+        oldDisk.run();
+        moving.runForMillis(2_000);
+        assertThat(rebooted.isMarkedVerified).isFalse();
     }
 
     @Test

@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
-/** Three replicas that advance in steps of one millisecond. A message takes one step. Node 1 is preferred. */
+/** One replica per given zone, of which the first three vote. They advance in steps of one millisecond. A message takes one step. Node 1 is preferred. */
 public final class TestGroup {
     private static final int TIMEOUT_STEP_COUNT = 20_000;
 
@@ -21,7 +22,7 @@ public final class TestGroup {
 
     public Membership membership;
     final RaftOptions options;
-    public final List<TestNode> nodes = List.of(new TestNode(this, 1), new TestNode(this, 2), new TestNode(this, 3));
+    public final List<TestNode> nodes;
 
     /** Given the sender and the receiver, decides whether a message is lost. */
     public BiPredicate<Integer, Integer> isLinkCut = (_, _) -> false;
@@ -38,8 +39,12 @@ public final class TestGroup {
 
     public TestGroup(RaftOptions options, String... zones) {
         this.options = options;
+        nodes = IntStream.rangeClosed(1, zones.length)
+                .mapToObj(id -> new TestNode(this, id))
+                .toList();
         membership = Membership.createInitial(
                 nodes.stream()
+                        .limit(3)
                         .map(node -> new Member(node.id, zones[node.id - 1]))
                         .toList(),
                 1);

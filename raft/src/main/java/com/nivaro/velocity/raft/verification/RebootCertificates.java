@@ -43,14 +43,23 @@ public final class RebootCertificates {
         if (certificate == null
                 || certificate.value() != request.certificate()
                 || (certificate.isBound() && certificate.incarnation() != request.nonce())
-                || certificate.configuration().getVersion()
-                        != context.getConfiguration().getVersion()
-                || certificate.configuration().isJoint()
-                        != context.getConfiguration().isJoint()) {
+                || !isNeededForVerification(certificate.configuration())) {
             return false;
         }
         certificatesByPeer.put(
                 peerId, new Certificate(certificate.value(), request.nonce(), true, certificate.configuration()));
         return true;
+    }
+
+    /**
+     * Returns whether the peer can have been verified only with this replica's answer since {@code issuedIn}. A joint
+     * configuration needs this replica's log to begin, but can end, and remove this replica, without its knowledge.
+     */
+    private boolean isNeededForVerification(Configuration issuedIn) {
+        Configuration current = context.getConfiguration();
+        return current.getVersion() == issuedIn.getVersion()
+                && !issuedIn.isJoint()
+                && !current.isJoint()
+                && context.getOwnMask() != 0;
     }
 }

@@ -1,0 +1,1 @@
+# Review of the fixes for wrong answers, lost data and leaks
