@@ -50,21 +50,24 @@ public final class CheckpointTransferTarget implements FuzzTarget {
         Path outgoing = Files.createDirectories(directory.resolve("outgoing"));
         Files.write(outgoing.resolve("manifest"), new byte[3]);
         try {
-            new CheckpointReceiver(directory.resolve("incoming"), pacer)
+            new CheckpointReceiver(directory.resolve("incoming"))
                     .receiveSnapshot(
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),
                             0,
+                            0,
+                            pacer,
                             () -> {});
         } catch (IOException refusal) {
             assertThat(refusal).isNotInstanceOf(DamagedStoreException.class);
         }
         assertThat(directory.toFile().list()).isSubsetOf("incoming", "outgoing");
         try {
-            new CheckpointSender(pacer, Directories::deleteRecursively)
+            new CheckpointSender(Directories::deleteRecursively)
                     .sendSnapshot(
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),
+                            pacer,
                             _ -> new CheckpointSender.Snapshot(outgoing, 1));
         } catch (IOException refusal) {
             assertThat(refusal).isNotInstanceOf(DamagedStoreException.class);

@@ -16,7 +16,7 @@ public final class CheckpointSources {
     private static final int FAILURES_PER_SOURCE = 10;
 
     /** A fetch that fails after this long has probably timed out, as when the disk of a responsive source hangs. */
-    private static final long SLOW_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long SLOW_FAILURE_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ReplicaContext context;
     private int failureCount;
@@ -36,7 +36,8 @@ public final class CheckpointSources {
     }
 
     public void recordFailure() {
-        failureCount += context.activeNanos - fetchStartNanos < SLOW_FAILURE_NANOS ? 1 : FAILURES_PER_SOURCE / 2;
+        boolean isSlow = context.activeNanos - fetchStartNanos >= SLOW_FAILURE_NANOS;
+        failureCount += isSlow ? FAILURES_PER_SOURCE - failureCount % FAILURES_PER_SOURCE : 1;
     }
 
     private int selectLearnerSource(int peerId) {

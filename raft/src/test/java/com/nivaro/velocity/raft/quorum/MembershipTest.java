@@ -113,16 +113,14 @@ class MembershipTest {
     }
 
     @Test
-    void leavesAResponsiveCheckpointSourceAfterTwoTimeouts() {
+    void leavesAResponsiveCheckpointSourceAfterOneTimeout() {
         TestGroup group = startFetchingLearner(true);
         TestNode learner = group.getNode(3);
-        for (int timeoutCount = 0; timeoutCount < 2; timeoutCount++) {
-            assertThat(learner.fetchSourceId).isEqualTo(2);
-            group.runForMillis(30_000);
-            learner.fetchSourceId = 0;
-            learner.replica.onCheckpointFetchFailed(group.nowNanos);
-            group.waitUntil(() -> learner.fetchSourceId != 0);
-        }
+        assertThat(learner.fetchSourceId).isEqualTo(2);
+        group.runForMillis(1500);
+        learner.fetchSourceId = 0;
+        learner.replica.onCheckpointFetchFailed(group.nowNanos);
+        group.waitUntil(() -> learner.fetchSourceId != 0);
         assertThat(learner.fetchSourceId).isEqualTo(1);
     }
 

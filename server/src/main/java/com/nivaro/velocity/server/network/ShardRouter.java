@@ -7,11 +7,12 @@ import com.nivaro.velocity.server.security.Caller;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Hands each connection of a running node to its shard's thread, to the metadata thread or to a file transfer.
  *
- * @param transferHandler must not block, and closes the streams when it is done
+ * @param transferHandler gets the peer's id, must not block, and closes the streams when it is done
  * @param backupAuthorizer reads the rest of HELLO, and returns such a handler or throws
  */
 public record ShardRouter(
@@ -19,7 +20,7 @@ public record ShardRouter(
         PeerMonitor peerMonitor,
         List<ShardThread> shards,
         MetadataThread metadata,
-        Consumer<ChannelStreams> transferHandler,
+        ObjIntConsumer<ChannelStreams> transferHandler,
         Function<ByteReader, Consumer<ChannelStreams>> backupAuthorizer)
         implements ConnectionRouter {
     /** Bounds how long one connection can delay the others, and the shard's timers. */
@@ -55,8 +56,8 @@ public record ShardRouter(
                 connection.sendAnswer(writer -> writer.writeBoolean(false));
             }
             case CHECKPOINT_TRANSFER -> {
-                connection.authenticateNode(hello, rest);
-                connection.startTransfer(transferHandler);
+                int nodeId = connection.authenticateNode(hello, rest);
+                connection.startTransfer(streams -> transferHandler.accept(streams, nodeId));
             }
             case BACKUP -> connection.startTransfer(backupAuthorizer.apply(rest));
         }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.storage;
 
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.Hello;
@@ -8,12 +9,15 @@ import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.server.network.peer.PeerWatchdog;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.channels.SocketChannel;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +34,7 @@ public final class CheckpointTransfers {
     private final NetworkContext context;
     private final Map<Integer, StoredPartition> partitions;
     private final StorageThreads threads;
+    private final FetchTimeouts timeouts = new FetchTimeouts();
     private final AtomicLong repairCount = new AtomicLong();
 
     public CheckpointTransfers(
@@ -44,9 +49,9 @@ public final class CheckpointTransfers {
     }
 
     /** Serves one transfer in the background. */
-    public void serveTransfer(ChannelStreams streams) {
+    public void serveTransfer(ChannelStreams streams, int receiverNodeId) {
         try {
-            threads.submitTask(threads.sendPool, () -> sendCheckpoint(streams));
+            threads.submitTask(threads.sendPool, () -> sendCheckpoint(streams, receiverNodeId));
         } catch (RejectedExecutionException exception) {
             streams.close();
         }
@@ -55,19 +60,17 @@ public final class CheckpointTransfers {
     /** Returns whether a checkpoint was installed; if not, the store is unchanged. Blocks. */
     boolean fetchCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) {
         InetSocketAddress address = context.addresses().findAddress(sourceNodeId);
-        if (address == null) {
+        // The source can have failed while this fetch was queued.
+        if (address == null || !context.peerMonitor().isReachable(sourceNodeId)) {
             return false;
         }
         LOGGER.info("fetching a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
 
+        int timeoutMillis = timeouts.getTimeoutMillis(sourceNodeId);
         try (SocketChannel channel = SocketChannel.open();
                 var _ = new PeerWatchdog(context.peerMonitor(), sourceNodeId, channel)) {
             Socket socket = NodeSocket.connectChannel(
-                    channel,
-                    address,
-                    context.view().getKnownNode(sourceNodeId),
-                    context.tls(),
-                    ChannelStreams.TIMEOUT_MILLIS);
+                    channel, address, context.view().getKnownNode(sourceNodeId), context.tls(), timeoutMillis);
             InputStream input = socket.getInputStream();
             OutputStream output = socket.getOutputStream();
             output.write(context.hello()
@@ -76,29 +79,49 @@ public final class CheckpointTransfers {
                     .toByteArray());
             NodeHello.requireAcceptance(NodeSocket.readFrame(input, NodeHello.MAX_FRAME_BYTES));
             boolean isRepair = target.store().hasDamage();
-            boolean isInstalled = target.store().receiveCheckpoint(input, output, minimumIndex) != null;
+            Pacer pacer = createPacer(target, context.config().nodeId());
+            boolean isInstalled = target.store().receiveCheckpoint(input, output, minimumIndex, pacer) != null;
             if (isInstalled) {
+                timeouts.recordSuccess(sourceNodeId);
                 repairCount.addAndGet(isRepair ? 1 : 0);
                 LOGGER.info("received a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
             }
             return isInstalled;
         } catch (IOException | MalformedDataException failure) {
+            if (failure instanceof SocketTimeoutException) {
+                timeouts.recordExpiry(sourceNodeId, timeoutMillis);
+            }
             LOGGER.warn(
                     "cannot fetch partition {} from node {}: {}", target.partition(), sourceNodeId, failure.toString());
             return false;
         }
     }
 
-    private void sendCheckpoint(ChannelStreams streams) {
-        try (streams) {
+    private void sendCheckpoint(ChannelStreams streams, int receiverNodeId) {
+        try (streams;
+                var _ = new PeerWatchdog(context.peerMonitor(), receiverNodeId, streams::close)) {
             StoredPartition source = partitions.get(readInt(streams.getInput()));
             if (source != null) {
-                source.store().sendCheckpoint(streams.getInput(), streams.getOutput());
+                source.store()
+                        .sendCheckpoint(streams.getInput(), streams.getOutput(), createPacer(source, receiverNodeId));
             }
         } catch (IOException | RuntimeException failure) {
             // Sending changes no replicated state. The store records damage, which leads to a rebuild.
             LOGGER.warn("cannot send a checkpoint: {}", failure.toString());
         }
+    }
+
+    /** While the third replica is down, the partition commits nothing until the receiver has its copy. */
+    private Pacer createPacer(StoredPartition stored, int receiverNodeId) {
+        return stored.store().getTransferPacer().createExemptView(() -> {
+            List<Integer> replicaIds = context.getLayout().getReplicas(stored.partition()).stream()
+                    .map(NodeAddress::id)
+                    .toList();
+            return replicaIds.contains(receiverNodeId)
+                    && replicaIds.stream()
+                            .anyMatch(nodeId -> nodeId != context.config().nodeId()
+                                    && !context.peerMonitor().isReachable(nodeId));
+        });
     }
 
     private static int readInt(InputStream input) throws IOException {

@@ -98,9 +98,14 @@ public final class ReplicaStorage implements PartitionStorage {
     @Override
     public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
         threads.submitTask(threads.fetchPool, () -> {
-            RestoredCheckpoint restored =
-                    transfers.fetchCheckpoint(stored, sourceNodeId, minimumIndex) ? stored.restoreCheckpoint() : null;
-            shardExecutor.execute(() -> callback.accept(restored));
+            if (!transfers.fetchCheckpoint(stored, sourceNodeId, minimumIndex)) {
+                shardExecutor.execute(() -> callback.accept(null));
+                return;
+            }
+            threads.submitTask(threads.restorePool, () -> {
+                RestoredCheckpoint restored = stored.restoreCheckpoint();
+                shardExecutor.execute(() -> callback.accept(restored));
+            });
         });
     }
 

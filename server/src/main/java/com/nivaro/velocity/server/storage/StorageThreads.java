@@ -14,6 +14,7 @@ public final class StorageThreads implements AutoCloseable {
 
     private static final int CHECKPOINT_THREAD_COUNT = 2;
     private static final int FETCH_THREAD_COUNT = 2;
+    private static final int RESTORE_THREAD_COUNT = 4;
 
     /** Both other zones can fetch at full concurrency without waiting. */
     private static final int SEND_THREAD_COUNT = 2 * FETCH_THREAD_COUNT;
@@ -26,6 +27,9 @@ public final class StorageThreads implements AutoCloseable {
     final ExecutorService lookupPool;
     final ExecutorService checkpointPool;
     final ExecutorService fetchPool;
+    /** Loads fetched checkpoints into memory, while the next ones are fetched. */
+    final ExecutorService restorePool;
+
     final ExecutorService sendPool;
 
     /** One thread, since each purge needs free space for a copy of its partition. */
@@ -44,6 +48,8 @@ public final class StorageThreads implements AutoCloseable {
                 NodeThreads.createLowPriorityFactory("checkpoint"), CHECKPOINT_THREAD_COUNT, queueCapacity);
         fetchPool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("fetch"), FETCH_THREAD_COUNT, queueCapacity);
+        restorePool = NodeThreads.createPool(
+                NodeThreads.createLowPriorityFactory("restore"), RESTORE_THREAD_COUNT, queueCapacity);
         sendPool =
                 NodeThreads.createPool(NodeThreads.createLowPriorityFactory("send"), SEND_THREAD_COUNT, queueCapacity);
         purgePool = NodeThreads.createPool(NodeThreads.createLowPriorityFactory("purge"), 1, queueCapacity);
@@ -68,8 +74,9 @@ public final class StorageThreads implements AutoCloseable {
         List<ExecutorService> pools = List.of(lookupPool, checkpointPool, fetchPool, sendPool);
         pools.forEach(ExecutorService::shutdownNow);
         pools.forEach(ExecutorService::close);
-        // Last, because a checkpoint submits to it.
-        purgePool.shutdownNow();
-        purgePool.close();
+        // Last, because checkpoints and fetches submit to them.
+        List<ExecutorService> laterPools = List.of(purgePool, restorePool);
+        laterPools.forEach(ExecutorService::shutdownNow);
+        laterPools.forEach(ExecutorService::close);
     }
 }

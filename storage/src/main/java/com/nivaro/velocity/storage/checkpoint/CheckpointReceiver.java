@@ -24,7 +24,6 @@ final class CheckpointReceiver {
     private static final Duration RETENTION = Duration.ofMinutes(10);
 
     private final Path directory;
-    private final Pacer pacer;
     private final Lock lock = new ReentrantLock();
     private long lastAttemptNanos = System.nanoTime();
 
@@ -33,13 +32,21 @@ final class CheckpointReceiver {
         void installFiles() throws IOException;
     }
 
-    CheckpointReceiver(Path directory, Pacer pacer) {
+    CheckpointReceiver(Path directory) {
         this.directory = directory;
-        this.pacer = pacer;
     }
 
-    /** Returns false if the sender has no checkpoint at or after {@code minimumIndex}. */
-    boolean receiveSnapshot(InputStream input, OutputStream output, long minimumIndex, Installer installer)
+    /**
+     * Returns false if the sender has no checkpoint at or after {@code minimumIndex}. Throws, and deletes what it has
+     * received, as soon as the rest would leave less than {@code reserveBytes} of the disk free.
+     */
+    boolean receiveSnapshot(
+            InputStream input,
+            OutputStream output,
+            long minimumIndex,
+            long reserveBytes,
+            Pacer pacer,
+            Installer installer)
             throws IOException {
         var stream = new TransferStream(input, output);
         lock.lock();
@@ -53,7 +60,12 @@ final class CheckpointReceiver {
                 return false;
             }
             prepareDirectory(files);
+            long missingBytes =
+                    files.stream().mapToLong(this::countMissingBytes).sum();
             for (TransferFile file : files) {
+                // Other transfers and checkpoints use the disk meanwhile.
+                requireSpace(missingBytes, reserveBytes);
+                missingBytes -= countMissingBytes(file);
                 file.receiveContent(stream, directory.resolve(file.name()), pacer);
             }
             Directories.syncPath(directory.resolve(RecordDatabase.DIRECTORY_NAME));
@@ -84,25 +96,31 @@ final class CheckpointReceiver {
         }
     }
 
-    /** Deletes the files of earlier attempts that are not in {@code files}, and checks that the rest will fit. */
+    /** Deletes the files of earlier attempts that are not in {@code files}. */
     private void prepareDirectory(List<TransferFile> files) throws IOException {
         Set<String> names = files.stream().map(TransferFile::name).collect(Collectors.toSet());
         if (names.size() < files.size()) {
             throw new MalformedDataException("%d files have only %d names".formatted(files.size(), names.size()));
         }
         Files.createDirectories(directory.resolve(RecordDatabase.DIRECTORY_NAME));
-        long missingBytes = files.stream().mapToLong(TransferFile::byteCount).sum();
         for (TransferFile existing : TransferFile.listFiles(directory)) {
-            if (names.contains(existing.name())) {
-                missingBytes -= existing.byteCount();
-            } else {
+            if (!names.contains(existing.name())) {
                 Files.delete(directory.resolve(existing.name()));
             }
         }
+    }
+
+    private long countMissingBytes(TransferFile file) {
+        return Math.max(
+                0, file.byteCount() - directory.resolve(file.name()).toFile().length());
+    }
+
+    private void requireSpace(long missingBytes, long reserveBytes) throws IOException {
         long usableBytes = Files.getFileStore(directory).getUsableSpace();
-        if (missingBytes > usableBytes) {
-            throw new IOException(
-                    "checkpoint needs %d more bytes, but %s has %d".formatted(missingBytes, directory, usableBytes));
+        if (missingBytes > Math.max(0, usableBytes - reserveBytes)) {
+            Directories.deleteRecursively(directory);
+            throw new IOException("checkpoint needs %s more bytes, but %s has %s, of which %s are reserved"
+                    .formatted(missingBytes, directory, usableBytes, reserveBytes));
         }
     }
 }

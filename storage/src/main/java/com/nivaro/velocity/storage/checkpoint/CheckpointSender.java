@@ -18,7 +18,6 @@ final class CheckpointSender {
     /** How long the snapshot of a failed transfer is kept, so that compaction does not undo the receiver's progress. */
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
 
-    private final Pacer pacer;
     private final DirectoryDeleter deleter;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
 
@@ -37,13 +36,13 @@ final class CheckpointSender {
 
     private record Pin(Snapshot snapshot, long startNanos) {}
 
-    CheckpointSender(Pacer pacer, DirectoryDeleter deleter) {
+    CheckpointSender(DirectoryDeleter deleter) {
         this.deleter = deleter;
-        this.pacer = pacer;
     }
 
     /** Returns false if the receiver found the files damaged. */
-    boolean sendSnapshot(InputStream input, OutputStream output, SnapshotFactory factory) throws IOException {
+    boolean sendSnapshot(InputStream input, OutputStream output, Pacer pacer, SnapshotFactory factory)
+            throws IOException {
         var stream = new TransferStream(input, output);
         Snapshot snapshot = acquireSnapshot(receiveMinimumIndex(stream), factory);
         if (snapshot == null) {

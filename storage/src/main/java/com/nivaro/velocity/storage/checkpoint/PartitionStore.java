@@ -8,6 +8,7 @@ import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.DiskFullException;
+import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -88,8 +89,8 @@ public final class PartitionStore implements AutoCloseable {
         // A killed process may have renamed the manifest without syncing the directory.
         Directories.syncPath(paths.root());
         paths.deleteObsoleteFiles(manifest);
-        sender = new CheckpointSender(transferPacer, trash::discardPath);
-        receiver = new CheckpointReceiver(paths.getIncoming(), transferPacer);
+        sender = new CheckpointSender(trash::discardPath);
+        receiver = new CheckpointReceiver(paths.getIncoming());
         store = StoreDirectory.openDirectory(paths.getStore(manifest), manifest, rocksOptions, writePacer, trash);
     }
 
@@ -218,8 +219,8 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /** Serves one {@link #receiveCheckpoint} call of another replica. The caller sets timeouts and closes the streams. */
-    public void sendCheckpoint(InputStream input, OutputStream output) throws IOException {
-        if (!sender.sendSnapshot(input, output, this::createSnapshot)) {
+    public void sendCheckpoint(InputStream input, OutputStream output, Pacer pacer) throws IOException {
+        if (!sender.sendSnapshot(input, output, pacer, this::createSnapshot)) {
             verifyChecksums();
         }
     }
@@ -246,11 +247,13 @@ public final class PartitionStore implements AutoCloseable {
      *
      * @return the new checkpoint, or null if the sender has none at or after both {@code minimumIndex} and this store's
      */
-    public @Nullable StoredCheckpoint receiveCheckpoint(InputStream input, OutputStream output, long minimumIndex)
-            throws IOException {
+    public @Nullable StoredCheckpoint receiveCheckpoint(
+            InputStream input, OutputStream output, long minimumIndex, Pacer pacer) throws IOException {
         long requiredIndex = Math.max(Math.max(0, minimumIndex), manifest.getIndex());
-        boolean isInstalled =
-                receiver.receiveSnapshot(input, output, requiredIndex, () -> installIncoming(requiredIndex));
+        // A copy that replaces a checkpoint may use the reserve, because it frees the older files.
+        long reserveBytes = getCheckpoint() == null ? DiskReserve.computeBytes(Files.getFileStore(paths.root())) : 0;
+        boolean isInstalled = receiver.receiveSnapshot(
+                input, output, requiredIndex, reserveBytes, pacer, () -> installIncoming(requiredIndex));
         return isInstalled ? getCheckpoint() : null;
     }
 

@@ -2,9 +2,10 @@ package com.nivaro.velocity.storage.file;
 
 import java.io.InterruptedIOException;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 
 /** Limits the combined byte rate of its callers. Idle time earns at most one step of credit. Thread-safe. */
-public final class Pacer {
+public class Pacer {
     /** Background work paces itself, and syncs cached writes, after at most this many bytes, which keeps the WAL's fsync fast. */
     public static final int STEP_BYTES = 1 << 20;
 
@@ -24,6 +25,19 @@ public final class Pacer {
             Thread.currentThread().interrupt();
             throw new InterruptedIOException("interrupted while pacing byteCount=" + byteCount);
         }
+    }
+
+    /** Returns a pacer that shares this one's rate, but neither waits nor is charged while {@code isExempt} holds. */
+    public Pacer createExemptView(BooleanSupplier isExempt) {
+        Pacer shared = this;
+        return new Pacer(Long.MAX_VALUE) {
+            @Override
+            public void acquireBytes(long byteCount) throws InterruptedIOException {
+                if (!isExempt.getAsBoolean()) {
+                    shared.acquireBytes(byteCount);
+                }
+            }
+        };
     }
 
     public synchronized long getAcquiredBytes() {

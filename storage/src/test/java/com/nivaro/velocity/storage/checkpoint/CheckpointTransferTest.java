@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.FilterInputStream;
@@ -27,6 +28,7 @@ class CheckpointTransferTest {
     private static final long NO_FAULT = Long.MAX_VALUE;
     private static final int RECORD_COUNT = 50_000;
 
+    private Pacer pacer = new Pacer(Long.MAX_VALUE);
     private StoreFixture source;
     private StoreFixture target;
     private long receivedBytes;
@@ -132,11 +134,48 @@ class CheckpointTransferTest {
                             .toByteArray());
             assertThatIOException()
                     .isThrownBy(() -> target.store.receiveCheckpoint(
-                            new ByteArrayInputStream(listing.toByteArray()), OutputStream.nullOutputStream(), 0))
+                            new ByteArrayInputStream(listing.toByteArray()), OutputStream.nullOutputStream(), 0, pacer))
                     .withMessageContaining("malformed");
         }
         assertThat(Files.exists(target.getRoot().resolve("incoming"))).isFalse();
         target.assertStateAt(1);
+    }
+
+    @Test
+    void usesNoDiskReserveAndKeepsNoFilesOfACopyThatDoesNotFit(@TempDir Path directory) throws IOException {
+        var listing = new ByteArrayOutputStream();
+        new TransferStream(InputStream.nullInputStream(), listing)
+                .sendMessage(new ByteWriter()
+                        .writeList(List.of(new TransferFile("manifest", 100)), TransferFile::writeTo)
+                        .toByteArray());
+        Path incoming = Files.createDirectory(directory.resolve("incoming"));
+        Files.write(incoming.resolve("manifest"), new byte[50]);
+        long reserveBytes = Files.getFileStore(directory).getTotalSpace();
+
+        assertThatIOException()
+                .isThrownBy(() -> new CheckpointReceiver(incoming)
+                        .receiveSnapshot(
+                                new ByteArrayInputStream(listing.toByteArray()),
+                                OutputStream.nullOutputStream(),
+                                0,
+                                reserveBytes,
+                                pacer,
+                                () -> {}))
+                .withMessageContaining("needs 50 more bytes");
+        assertThat(incoming).doesNotExist();
+    }
+
+    @Test
+    void chargesTheSharedRateOnlyWhileATransferIsNotExempt() throws Exception {
+        Pacer shared = pacer;
+        AtomicBoolean isExempt = new AtomicBoolean(true);
+        pacer = shared.createExemptView(isExempt::get);
+        transferCheckpoint(0, NO_FAULT);
+        assertThat(shared.getAcquiredBytes()).isZero();
+
+        isExempt.set(false);
+        transferCheckpoint(0, NO_FAULT);
+        assertThat(shared.getAcquiredBytes()).isPositive();
     }
 
     /** Runs both ends over pipes, and corrupts the byte at {@code faultOffset} of what the receiver reads. */
@@ -148,7 +187,7 @@ class CheckpointTransferTest {
         Thread sender = Thread.ofPlatform().start(() -> {
             try (var input = Channels.newInputStream(requests.source());
                     var output = Channels.newOutputStream(responses.sink())) {
-                source.store.sendCheckpoint(input, output);
+                source.store.sendCheckpoint(input, output, pacer);
             } catch (IOException failure) {
                 senderFailure = failure;
             }
@@ -165,7 +204,7 @@ class CheckpointTransferTest {
                         return count;
                     }
                 }) {
-            return target.store.receiveCheckpoint(input, output, minimumIndex);
+            return target.store.receiveCheckpoint(input, output, minimumIndex, pacer);
         } finally {
             sender.join();
         }

@@ -5,21 +5,17 @@ import java.io.IOException;
 import java.time.Duration;
 
 /**
- * Closes a blocking connection once its peer has fallen silent on all others, long before the socket's own timeout. It
- * ignores a peer that is silent from the start, because not all pairs of nodes exchange messages.
+ * Closes a blocking connection once its peer has fallen silent on all others, long before the socket's own timeout. The
+ * two nodes must share a partition, because other pairs exchange no messages.
  */
 public final class PeerWatchdog implements AutoCloseable {
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(100);
-    private static final int MAX_SILENT_CHECK_COUNT = 10;
+    private static final int MAX_SILENT_CHECK_COUNT = 5;
 
     private final Thread thread;
 
     public PeerWatchdog(PeerMonitor monitor, int nodeId, Closeable connection) {
-        boolean wasReachable = monitor.isReachable(nodeId);
         thread = Thread.ofVirtual().start(() -> {
-            if (!wasReachable) {
-                return;
-            }
             try {
                 for (int silentCount = 0; silentCount < MAX_SILENT_CHECK_COUNT; ) {
                     Thread.sleep(CHECK_INTERVAL);
