@@ -43,8 +43,16 @@ public final class ClusterScaler {
         return zones.subList(existingCount, zones.size());
     }
 
-    /** Starts a local node in each of {@code zones}, drains {@code drainedNodeIds}, and returns the state with the plan. */
+    /** As {@link #startLocalNodes}, and waits until the new nodes serve. */
     public MetadataState addLocalNodes(List<String> zones, List<Integer> drainedNodeIds) {
+        MetadataState state = startLocalNodes(zones, drainedNodeIds);
+        List<LocalNode> nodes = Objects.requireNonNull(localCluster).getNodes();
+        localCluster.waitUntilServing(nodes.subList(nodes.size() - zones.size(), nodes.size()));
+        return state;
+    }
+
+    /** Starts a local node in each of {@code zones}, drains {@code drainedNodeIds}, and returns the state with the plan. */
+    public MetadataState startLocalNodes(List<String> zones, List<Integer> drainedNodeIds) {
         if (localCluster == null) {
             throw new IllegalArgumentException("give --id and --address of the new node, or use --directory");
         }

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
 /** Creates and deletes the processes and directories of the nodes that join and leave a local cluster. */
 record LocalMembership(LocalCluster cluster, ClusterFiles files) {
     /**
-     * Passes the addresses of new nodes to {@code registration}, then starts them and waits until they serve. A new
+     * Passes the addresses of new nodes to {@code registration}, then starts them. A new
      * node gets the settings of an existing one, and the CPUs of the one that it replaces.
      */
     void addNodes(
@@ -44,8 +44,6 @@ record LocalMembership(LocalCluster cluster, ClusterFiles files) {
             files.writeState(newState);
         });
         newNodes.forEach(node -> cluster.startNode(node.id()));
-        cluster.waitUntilServing(
-                newNodes.stream().map(node -> cluster.getNode(node.id())).toList());
     }
 
     /** Stops nodes that the cluster has removed, and deletes their data. Their logs stay. */

@@ -14,7 +14,7 @@ import java.util.Map;
 final class DataLossFaults {
     static final Duration TRAFFIC_TIME = Duration.ofSeconds(4);
 
-    /** Above the ids and the filters that {@link Operator} uses. */
+    /** Above the ids and the filters that {@link SchemaSequence} uses. */
     private static final int FIRST_COPY_ID = 1_000_000;
 
     private DataLossFaults() {}

@@ -21,6 +21,7 @@ record DataLossRun(FaultTarget target, LoadRun run) {
         String schemaText = DataLossFaults.createSchemaWithNewAggregates(target);
         boolean keepsEvents = kind == FaultKind.LOST_BACKFILL;
         if (keepsEvents) {
+            target.supervisor().superviseFor(DataLossFaults.TRAFFIC_TIME);
             finishLoad(run, "the traffic before the loss");
         }
         long replicatedMillis = System.currentTimeMillis();

@@ -18,6 +18,7 @@ final class MembershipFaults {
     static Injection replaceNode(FaultTarget target, @Nullable Function<FaultTarget, Injection> fault) {
         try (NodeChange change = new NodeChange(target, /* addsNode= */ true, /* drainsNode= */ true)) {
             int newNodeId = change.getAddedNodeIds().getFirst();
+            change.waitUntilStarted(target.supervisor());
             Injection injection =
                     fault == null ? Injection.createHit("dead") : injectInMidMove(target, newNodeId, fault);
             try {

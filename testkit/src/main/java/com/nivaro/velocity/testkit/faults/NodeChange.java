@@ -29,7 +29,7 @@ final class NodeChange implements Operation {
         scaler = new ClusterScaler(client, target.getCluster(), _ -> {});
         drainedNodeIds = drainsNode ? List.of(target.getNodeId()) : List.of();
         planned = addsNode
-                ? scaler.addLocalNodes(List.of(target.node().zone()), drainedNodeIds)
+                ? scaler.startLocalNodes(List.of(target.node().zone()), drainedNodeIds)
                 : scaler.submitRebalance(List.of(), drainedNodeIds);
         addedNodeIds =
                 addsNode ? List.of(target.getCluster().getNodes().getLast().id()) : List.of();
@@ -42,7 +42,11 @@ final class NodeChange implements Operation {
 
     @Override
     public boolean isStarting() {
-        return false;
+        return !client.getStatus().nodes().stream()
+                .filter(ClusterStatus.Node::reachable)
+                .map(ClusterStatus.Node::id)
+                .toList()
+                .containsAll(addedNodeIds);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.faults;
 
 import java.io.IOException;
+import java.time.Duration;
 
 /** An operator's change that has started, and continues during a fault. */
 interface Operation extends AutoCloseable {
@@ -8,6 +9,13 @@ interface Operation extends AutoCloseable {
     boolean isStarting();
 
     boolean isRunning();
+
+    default void waitUntilStarted(NodeSupervisor supervisor) {
+        Duration timeout = Duration.ofMinutes(2);
+        if (!supervisor.superviseUntil(timeout, () -> !isStarting())) {
+            throw new IllegalStateException("an operation has not started after %s s".formatted(timeout.toSeconds()));
+        }
+    }
 
     /**
      * Completes the operation on the recovered cluster, checks its result, and returns a description.

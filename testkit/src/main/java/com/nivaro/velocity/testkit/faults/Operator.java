@@ -3,36 +3,27 @@ package com.nivaro.velocity.testkit.faults;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.faults.OperationKind.Group;
-import com.nivaro.velocity.testkit.load.AggregateCopies;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** Draws the operations that overlap with a fault, and starts them. */
 final class Operator {
-    private static final int MAX_COPY_COUNT = 3;
     private static final int MAX_NODE_COUNT_CHANGE = 2;
 
     /** Paces a backup so that it lasts for seconds at any rate. */
     private static final int RATE_PER_BACKUP_MEBIBYTE = 200;
 
     private final List<OperationKind> kinds;
-    private final String initialSchemaText;
+    private final SchemaSequence schemas;
     private final int initialNodeCount;
     private final int backupMebibytesPerSecond;
-    private final Map<Integer, Integer> filterByCopyId = new TreeMap<>();
-    private int filterCount;
 
     Operator(List<OperationKind> kinds, String initialSchemaText, int initialNodeCount, double rate) {
         this.kinds = kinds;
-        this.initialSchemaText = initialSchemaText;
+        schemas = new SchemaSequence(initialSchemaText);
         this.initialNodeCount = initialNodeCount;
         backupMebibytesPerSecond = (int) Math.ceil(rate / RATE_PER_BACKUP_MEBIBYTE);
     }
@@ -41,32 +32,25 @@ final class Operator {
     RunningOperations startOperations(FaultTarget target, LoadRun run, Set<Group> groups) throws IOException {
         RunningOperations operations = new RunningOperations();
         try {
-            List<Group> order = new ArrayList<>(groups);
-            Collections.shuffle(order, target.random());
-            for (Group group : order) {
+            for (Group group : groups) {
                 List<OperationKind> candidates = kinds.stream()
                         .filter(kind -> kind.getGroup() == group && isPossible(kind, target))
                         .toList();
                 if (!candidates.isEmpty() && target.random().nextInt(3) > 0) {
                     OperationKind kind = target.chooseElement(candidates);
+                    if (kind == OperationKind.DRAIN_NODE) {
+                        // It starts no process, so its moves would end before the commands have begun.
+                        operations.waitUntilStarted(target.supervisor());
+                    }
                     operations.addOperation(kind, startOperation(kind, target, run));
                 }
             }
-            operations.waitUntilBegun(target);
+            operations.waitForFault(target);
             return operations;
         } catch (IOException | RuntimeException failure) {
             operations.close();
             throw failure;
         }
-    }
-
-    /** Returns a schema in which one copy is new or has a new filter, and another may be dropped. */
-    String createNextSchemaText(SplittableRandom random) {
-        if (random.nextInt(3) == 0) {
-            filterByCopyId.remove(random.nextInt(MAX_COPY_COUNT));
-        }
-        filterByCopyId.put(random.nextInt(MAX_COPY_COUNT), ++filterCount);
-        return AggregateCopies.addCopies(initialSchemaText, filterByCopyId);
     }
 
     private boolean isPossible(OperationKind kind, FaultTarget target) {
@@ -87,7 +71,7 @@ final class Operator {
         return switch (kind) {
             case SCHEMA_APPLY, SCHEMA_BACKFILL ->
                 SchemaChange.startApply(
-                        target, createNextSchemaText(target.random()), kind == OperationKind.SCHEMA_BACKFILL);
+                        target, schemas.createNextText(target.random()), kind == OperationKind.SCHEMA_BACKFILL);
             case SCHEMA_ROLLBACK ->
                 SchemaChange.startRollback(target, target.chooseElement(listRollbackVersions(target)));
             case BACKUP, RESTORE -> new Backup(target, run, backupMebibytesPerSecond, kind == OperationKind.RESTORE);
@@ -98,10 +82,10 @@ final class Operator {
         };
     }
 
-    /** Returns those of the last two versions before the latest that differ from it. */
+    /** Returns those of the last two versions before the latest that differ from it. Version 1 lacks a field. */
     private static List<Integer> listRollbackVersions(FaultTarget target) {
         List<String> texts = target.probe().getSchemaTexts();
-        return IntStream.range(Math.max(1, texts.size() - 2), texts.size())
+        return IntStream.range(Math.max(2, texts.size() - 2), texts.size())
                 .filter(version -> !texts.get(version - 1).equals(texts.getLast()))
                 .boxed()
                 .toList();

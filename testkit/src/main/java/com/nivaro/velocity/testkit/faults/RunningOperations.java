@@ -12,8 +12,7 @@ import java.util.Set;
 
 /** The operations that overlap with one fault. */
 final class RunningOperations implements AutoCloseable {
-    private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
-    private static final int MAX_FAULT_DELAY_MILLIS = 2000;
+    private static final int MAX_FAULT_DELAY_MILLIS = 1000;
 
     private final Map<OperationKind, Operation> operations = new EnumMap<>(OperationKind.class);
     private final Set<OperationKind> overlappingKinds = EnumSet.noneOf(OperationKind.class);
@@ -22,15 +21,17 @@ final class RunningOperations implements AutoCloseable {
         operations.put(kind, operation);
     }
 
+    void waitUntilStarted(NodeSupervisor supervisor) {
+        operations.values().forEach(operation -> operation.waitUntilStarted(supervisor));
+    }
+
     /** Waits until every operation has reached the cluster, and then for a random time, to vary the step that is hit. */
-    void waitUntilBegun(FaultTarget target) {
+    void waitForFault(FaultTarget target) {
         if (operations.isEmpty()) {
             return;
         }
-        NodeSupervisor supervisor = target.supervisor();
-        supervisor.superviseUntil(
-                START_TIMEOUT, () -> operations.values().stream().noneMatch(Operation::isStarting));
-        supervisor.superviseFor(Duration.ofMillis(target.random().nextInt(MAX_FAULT_DELAY_MILLIS)));
+        waitUntilStarted(target.supervisor());
+        target.supervisor().superviseFor(Duration.ofMillis(target.random().nextInt(MAX_FAULT_DELAY_MILLIS)));
         operations.forEach((kind, operation) -> {
             if (operation.isRunning()) {
                 overlappingKinds.add(kind);
