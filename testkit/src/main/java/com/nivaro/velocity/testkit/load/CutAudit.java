@@ -5,10 +5,13 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.testkit.history.EventTable;
 import com.nivaro.velocity.testkit.history.History;
 import com.nivaro.velocity.testkit.history.HistoryPrefix;
+import com.nivaro.velocity.testkit.history.RefundOutcome;
 import com.nivaro.velocity.testkit.history.RefundTable;
+import com.nivaro.velocity.testkit.history.ViolationKind;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import com.nivaro.velocity.testkit.workload.Transaction;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -49,19 +52,28 @@ public final class CutAudit implements AutoCloseable {
                         events.getEventIndex(row),
                         stored ->
                                 prefix.recordEvent(row, stored, context.clock().getNanos())));
-        sender.sendAll(context.history().getRefunds().streamRows(), OutcomeLookup::new);
+        // A lookup would miss an outcome whose binding another partition has lost.
+        Map<Integer, RefundOutcome> outcomeByRow = new ConcurrentHashMap<>();
+        if (new FeedReader(context, (outcome, row) -> outcomeByRow.put(row, outcome)).readFeed(sender)) {
+            context.history()
+                    .getRefunds()
+                    .streamRows()
+                    .forEach(row -> prefix.recordRefund(
+                            row, outcomeByRow.get(row), context.clock().getNanos()));
+        }
         prefix.checkPrefix();
         requireNoViolation();
         return events.streamRows().filter(events::isAcknowledged).count();
     }
 
     /**
-     * Follows {@link #checkKeptWrites}. Repeats the lost writes, as the runbook of a restore allows, and then requires
-     * of the aggregates, refunds, identities and feed what the final audit of a run requires.
+     * Follows {@link #checkKeptWrites}, and requires that lookups agree with the feed. It then repeats the lost writes, as
+     * the runbook of a restore allows, and runs the final audit of aggregates, refunds, identities and the feed.
      *
      * @throws IllegalStateException on a violation
      */
     public void checkStateAfterRepetition() throws InterruptedException {
+        sender.sendAll(context.history().getRefunds().streamRows(), OutcomeLookup::new);
         appendLostUnverifiedCharges();
         new FinalAudit(context, clients).runAudit();
         context.history().check();
@@ -119,7 +131,15 @@ public final class CutAudit implements AutoCloseable {
 
         @Override
         void recordAnswer(Optional<DecisionResult> result, long sentNanos, long receivedNanos) {
-            prefix.recordRefund(row, result.map(PaymentsSchema::toRefundOutcome).orElse(null), receivedNanos);
+            RefundTable refunds = context.history().getRefunds();
+            if (result.isPresent() != refunds.isAcknowledged(row)) {
+                context.history()
+                        .getViolations()
+                        .add(ViolationKind.OUTCOME_FEED, () -> "the %s found %s".formatted(describeRequest(), result));
+            } else if (result.isPresent()) {
+                refunds.recordOutcome(
+                        row, PaymentsSchema.toRefundOutcome(result.get()), /* replayed= */ true, receivedNanos);
+            }
         }
 
         @Override

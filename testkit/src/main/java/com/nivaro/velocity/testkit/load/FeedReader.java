@@ -4,22 +4,30 @@ import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.testkit.history.RefundTable;
+import com.nivaro.velocity.testkit.history.RefundOutcome;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the next page of the outcome feed with each attempt, and records the outcomes of this run. */
+/** Reads the next page of the outcome feed with each attempt, and passes on the outcomes of this run with their rows. */
 final class FeedReader extends Request<OutcomePage> {
+    private final ObjIntConsumer<RefundOutcome> recorder;
     private volatile @Nullable String cursor;
     private volatile boolean isAtEnd;
 
-    FeedReader(RunContext context) {
+    FeedReader(RunContext context, ObjIntConsumer<RefundOutcome> recorder) {
         super(context);
+        this.recorder = recorder;
     }
 
-    boolean isAtEnd() {
+    /** Returns whether it has reached the end of the feed. */
+    boolean readFeed(AuditSender sender) throws InterruptedException {
+        while (!isAtEnd && !sender.isAbandoned()) {
+            sender.sendAll(IntStream.of(0), _ -> this);
+        }
         return isAtEnd;
     }
 
@@ -31,18 +39,14 @@ final class FeedReader extends Request<OutcomePage> {
 
     @Override
     void recordAnswer(OutcomePage page, long sentNanos, long receivedNanos) {
-        RefundTable refunds = context.history().getRefunds();
         for (DecisionResult result : page.outcomes()) {
             int row = context.keys().findRefundRow(result.idempotencyKey());
             if (row != KeySpace.NO_ROW) {
-                refunds.recordFeedEntry(row, PaymentsSchema.toRefundOutcome(result));
+                recorder.accept(PaymentsSchema.toRefundOutcome(result), row);
             }
         }
         cursor = page.cursor();
-        if (page.outcomes().isEmpty()) {
-            refunds.recordFeedEnd();
-            isAtEnd = true;
-        }
+        isAtEnd = page.outcomes().isEmpty();
     }
 
     @Override

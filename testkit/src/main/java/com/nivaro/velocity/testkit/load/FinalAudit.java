@@ -36,9 +36,9 @@ final class FinalAudit {
         probeRefusals();
         readAggregates();
         readStoredEvents();
-        FeedReader feedReader = new FeedReader(context);
-        while (refunds.getRowCount() > 0 && !feedReader.isAtEnd() && !sender.isAbandoned()) {
-            sender.sendAll(IntStream.of(0), _ -> feedReader);
+        FeedReader feedReader = new FeedReader(context, (outcome, row) -> refunds.recordFeedEntry(row, outcome));
+        if (refunds.getRowCount() > 0 && feedReader.readFeed(sender)) {
+            refunds.recordFeedEnd();
         }
     }
 
