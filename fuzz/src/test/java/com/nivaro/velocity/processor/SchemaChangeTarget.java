@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;

@@ -2,8 +2,8 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;

@@ -3,7 +3,7 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.processor.compiler.RollbackText;
+import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaSource;

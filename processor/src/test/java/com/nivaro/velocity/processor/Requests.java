@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.IOException;

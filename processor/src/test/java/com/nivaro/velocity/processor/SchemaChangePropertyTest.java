@@ -5,8 +5,8 @@ import static com.nivaro.velocity.processor.RandomAggregates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.apply.BackfillBatch;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.SchemaSource;

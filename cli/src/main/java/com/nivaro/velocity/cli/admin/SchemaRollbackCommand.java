@@ -1,7 +1,7 @@
 package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.processor.compiler.RollbackText;
+import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.Objects;

@@ -4,7 +4,7 @@ import com.nivaro.velocity.engine.host.BackupStorage;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.request.Request;
-import com.nivaro.velocity.processor.apply.BackupEntries;
+import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.BackupStep;

@@ -4,6 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.processor.compiler.SchemaCompiler;
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.CompiledSchema;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.SchemaCodec;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.processor.compiler.SchemaCompiler;
+import com.nivaro.velocity.processor.compiler.SchemaException;
+import com.nivaro.velocity.processor.definition.CompiledSchema;
 import java.util.List;
 import java.util.stream.Stream;
 

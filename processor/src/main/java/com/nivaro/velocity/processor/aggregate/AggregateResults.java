@@ -1,10 +1,10 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.AggregateFunction;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.expression.MemberValues.Presence;
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.AggregateFunction;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.SchemaProgress;

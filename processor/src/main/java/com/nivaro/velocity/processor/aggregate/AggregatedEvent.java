@@ -1,12 +1,12 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.RecordKeys;
-import com.nivaro.velocity.processor.schema.EventFilter;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.aggregate;
 
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.AggregateFunction;
-import com.nivaro.velocity.processor.schema.EventFilter;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.AggregateFunction;
+import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.DistinctTable;
 import com.nivaro.velocity.processor.window.ExtremumTable;

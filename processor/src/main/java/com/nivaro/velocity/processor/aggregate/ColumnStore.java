@@ -162,7 +162,7 @@ public final class ColumnStore implements AutoCloseable {
     }
 
     /** Returns the {@code CheckpointCut#windowExpiryTime} of an input for an event at {@code time}. */
-    long getExpiryTime(long time, long logTime) {
+    public long getExpiryTime(long time, long logTime) {
         return tables.length == 0 ? time + longestReplayedMillis : Math.max(time + longestReplayedMillis, logTime + 1);
     }
 

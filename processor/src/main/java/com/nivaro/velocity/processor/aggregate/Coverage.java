@@ -1,7 +1,6 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.format.ScanPosition;
-import com.nivaro.velocity.processor.state.EventStatistics;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.format.SizePrefix;
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaProgress;
@@ -26,7 +26,7 @@ public final class KeyWindows implements AutoCloseable {
     static final int INPUT_KIND_BITS = 3;
 
     /** {@code var} time and the {@link Operands} of a new event. */
-    static final int KIND_EVENT = 0;
+    public static final int KIND_EVENT = 0;
 
     /** {@code var} time and the {@link Operands} of an event before and after an update. */
     static final int KIND_CORRECTION = 1;
@@ -35,7 +35,7 @@ public final class KeyWindows implements AutoCloseable {
     static final int KIND_SNAPSHOT = 2;
 
     /** The sized bit set of the only columns that take a stored event, then the content of {@link #KIND_EVENT}. */
-    static final int KIND_BACKFILL = 3;
+    public static final int KIND_BACKFILL = 3;
 
     /** The sized bit set of the columns that lack an event, then the content of {@link #KIND_CORRECTION}. */
     static final int KIND_PARTIAL_CORRECTION = 4;
@@ -106,7 +106,7 @@ public final class KeyWindows implements AutoCloseable {
     }
 
     /** Writes the event's value of this key, or returns false if a field of the key is absent or cannot be a key. */
-    boolean tryWriteKey(AggregatedEvent event, ByteWriter writer) {
+    public boolean tryWriteKey(AggregatedEvent event, ByteWriter writer) {
         for (int fieldId : keyFieldIds) {
             if (!event.isPresent(fieldId) || !(key.limitsValues() || event.isValidKey(fieldId))) {
                 return false;
@@ -123,7 +123,7 @@ public final class KeyWindows implements AutoCloseable {
     }
 
     /** Loads the operands of an updated event, and returns whether the update changes any aggregate. */
-    boolean loadCorrection(AggregatedEvent before, AggregatedEvent after) {
+    public boolean loadCorrection(AggregatedEvent before, AggregatedEvent after) {
         if (!readsMutableField) {
             return false;
         }
@@ -133,7 +133,7 @@ public final class KeyWindows implements AutoCloseable {
     }
 
     /** Like {@link #loadEvent}, for the added columns that {@code lacksEvent} selects. */
-    boolean loadBackfill(AggregatedEvent event, Predicate<Coverage> lacksEvent) {
+    public boolean loadBackfill(AggregatedEvent event, Predicate<Coverage> lacksEvent) {
         markedColumns = columns.selectColumns(lacksEvent);
         if (markedColumns.isEmpty()) {
             return false;
@@ -143,7 +143,7 @@ public final class KeyWindows implements AutoCloseable {
     }
 
     /** Returns the kind of input for the loaded correction of a stored event, which some added columns may lack. */
-    int selectCorrectionKind(byte[] recordKey, long eventOffset) {
+    public int selectCorrectionKind(byte[] recordKey, long eventOffset) {
         markedColumns = columns.selectColumns(coverage -> !coverage.includesEvent(recordKey, eventOffset));
         return markedColumns.isEmpty() ? KIND_CORRECTION : KIND_PARTIAL_CORRECTION;
     }
@@ -164,7 +164,7 @@ public final class KeyWindows implements AutoCloseable {
     }
 
     /** Writes an event or a correction with the loaded operands. */
-    void writeInput(int kind, byte[] array, int keyOffset, int keyLength, long time, ByteWriter writer) {
+    public void writeInput(int kind, byte[] array, int keyOffset, int keyLength, long time, ByteWriter writer) {
         int prefixOffset = beginInput(kind, writer);
         writer.writeBytes(array, keyOffset, keyLength);
         if (kind >= KIND_BACKFILL) {

@@ -1,11 +1,10 @@
 package com.nivaro.velocity.processor.aggregate;
 
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
-import com.nivaro.velocity.processor.state.EventStatistics;
-import com.nivaro.velocity.processor.state.StateDigest;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -167,7 +166,7 @@ public final class PartitionWindows implements AutoCloseable {
         return firstIndexByStream[streamId] + keyIndex;
     }
 
-    int getKeyNameCount(int streamId) {
+    public int getKeyNameCount(int streamId) {
         return firstIndexByStream[streamId + 1] - firstIndexByStream[streamId];
     }
 
@@ -217,7 +216,7 @@ public final class PartitionWindows implements AutoCloseable {
     }
 
     /** Adds an applied window input to the digest and, unless it has expired, to the next checkpoint. */
-    void recordInput(byte[] array, int offset, int length, long expiryTime, long logTime) {
+    public void recordInput(byte[] array, int offset, int length, long expiryTime, long logTime) {
         digest.addBytes(array, offset, length);
         if (expiryTime > logTime) {
             inputLog.addInput(array, offset, length, expiryTime);

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
@@ -9,7 +10,6 @@ import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.format.ScanPosition;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.request.PreparedWrite;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.protocol.codec.ByteWriter;

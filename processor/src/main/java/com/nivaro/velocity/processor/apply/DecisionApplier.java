@@ -1,11 +1,12 @@
 package com.nivaro.velocity.processor.apply;
 
-import com.nivaro.velocity.processor.aggregate.EventAggregator;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.decision.DecisionEvaluator;
 import com.nivaro.velocity.processor.decision.DecisionEvaluator.Verdict;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
@@ -13,9 +14,7 @@ import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.request.PreparedAppend;
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.FirstAnswers;
 import com.nivaro.velocity.processor.state.PartitionComponents;
@@ -156,7 +155,15 @@ final class DecisionApplier {
                 : body.encodeWithDefaults(
                         getStream(body).decisions().get(body.decisionId()).parameters());
         byte[] outcome = OutcomeRecord.encodeValue(
-                progress, body, usedBody, verdict.reason(), decisionId, eventValues, stateValues);
+                progress.getEpoch(),
+                progress.getOffset(),
+                progress.getLogTime(),
+                body,
+                usedBody,
+                verdict.reason(),
+                decisionId,
+                eventValues,
+                stateValues);
         records.putRecord(components.feed().addOutcome(body.streamId()), outcome);
         return outcome;
     }

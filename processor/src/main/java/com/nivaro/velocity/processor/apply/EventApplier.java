@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.apply;
 
-import com.nivaro.velocity.processor.aggregate.EventAggregator;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;

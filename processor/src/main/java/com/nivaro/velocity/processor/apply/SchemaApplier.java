@@ -1,18 +1,17 @@
 package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.Coverage;
-import com.nivaro.velocity.processor.aggregate.EventAggregator;
+import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.ScanPosition;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.state.ApplyProgress;
-import com.nivaro.velocity.processor.state.EventStatistics;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.Column;
-import com.nivaro.velocity.processor.schema.AggregateFunction;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.definition.AggregateFunction;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import java.util.List;

@@ -2,12 +2,12 @@ package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import java.util.ArrayList;
 import java.util.HashSet;

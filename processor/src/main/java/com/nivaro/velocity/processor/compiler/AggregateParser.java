@@ -1,10 +1,11 @@
 package com.nivaro.velocity.processor.compiler;
 
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.AggregateFunction;
+import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.Members;
 import com.nivaro.velocity.processor.expression.Expression;
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.AggregateFunction;
-import com.nivaro.velocity.processor.schema.EventFilter;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,13 +1,13 @@
 package com.nivaro.velocity.processor.compiler;
 
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.DecisionDefinition.Requirement;
+import com.nivaro.velocity.processor.definition.DecisionTarget;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.Members;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Expression;
-import com.nivaro.velocity.processor.schema.Compatibility;
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
-import com.nivaro.velocity.processor.schema.DecisionDefinition.Requirement;
-import com.nivaro.velocity.processor.schema.DecisionTarget;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -2,10 +2,11 @@ package com.nivaro.velocity.processor.compiler;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableMap;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.Members;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.ValueType;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
 import dev.cel.checker.CelStandardDeclarations;
 import dev.cel.checker.CelStandardDeclarations.StandardFunction;
 import dev.cel.common.CelAbstractSyntaxTree;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.compiler;
 
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;

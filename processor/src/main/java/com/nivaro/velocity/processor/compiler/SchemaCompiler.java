@@ -1,8 +1,7 @@
 package com.nivaro.velocity.processor.compiler;
 
-import com.nivaro.velocity.processor.schema.Compatibility;
-import com.nivaro.velocity.processor.schema.CompiledSchema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.definition.CompiledSchema;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import java.util.ArrayList;
 import java.util.List;
 

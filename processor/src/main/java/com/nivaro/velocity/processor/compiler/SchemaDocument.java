@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.compiler;
 
-import com.nivaro.velocity.processor.schema.SchemaException;
 import java.util.ArrayList;
 import java.util.List;
 

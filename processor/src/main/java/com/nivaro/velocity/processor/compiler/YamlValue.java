@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor.compiler;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.nivaro.velocity.processor.schema.SchemaException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;

@@ -1,16 +1,16 @@
 package com.nivaro.velocity.processor.decision;
 
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.DecisionTarget;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
-import com.nivaro.velocity.processor.schema.DecisionTarget;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;

@@ -2,13 +2,13 @@ package com.nivaro.velocity.processor.decision;
 
 import com.nivaro.velocity.processor.aggregate.AggregateResults;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.processor.delta;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
-import com.nivaro.velocity.processor.apply.BackfillLossDetector;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.codec.ByteReader;

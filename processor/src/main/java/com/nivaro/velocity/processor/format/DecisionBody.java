@@ -1,6 +1,6 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -19,7 +18,9 @@ public final class OutcomeRecord {
 
     /** {@code eventValues} and {@code stateValues} are the values after the decision; the former is null without an event. */
     public static byte[] encodeValue(
-            ApplyProgress progress,
+            long epoch,
+            long offset,
+            long logTime,
             DecisionBody body,
             byte[] usedBody,
             String reason,
@@ -32,8 +33,8 @@ public final class OutcomeRecord {
         } else {
             value.writeByte(VERSION_WITH_SENT_BODY).writeSizedBytes(body.array());
         }
-        progress.writePosition(value);
-        value.writeVarLong(progress.getLogTime())
+        value.writeVarLong(epoch).writeVarLong(offset);
+        value.writeVarLong(logTime)
                 .writeInt(usedBody.length)
                 .writeBytes(usedBody)
                 .writeBoolean(reason.isEmpty())

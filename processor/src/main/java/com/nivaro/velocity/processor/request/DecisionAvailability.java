@@ -1,10 +1,10 @@
 package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;

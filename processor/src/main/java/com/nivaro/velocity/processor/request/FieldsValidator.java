@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.request;
 
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.KeyFingerprints;
 import com.nivaro.velocity.processor.format.BindingRecord;
@@ -10,7 +11,6 @@ import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.protocol.ClusterLayout;

@@ -1,11 +1,11 @@
 package com.nivaro.velocity.processor.request;
 
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.DecisionTarget;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.RecordKeys;
-import com.nivaro.velocity.processor.schema.DecisionDefinition;
-import com.nivaro.velocity.processor.schema.DecisionTarget;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;

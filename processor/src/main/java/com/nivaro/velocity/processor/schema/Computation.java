@@ -1,5 +1,9 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.AggregateFunction;
+import com.nivaro.velocity.processor.definition.EventFilter;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import java.util.Comparator;
 import java.util.List;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.schema;
 
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeZoneRules;
 import java.time.DateTimeException;

@@ -1,6 +1,9 @@
 package com.nivaro.velocity.processor.schema;
 
 import com.nivaro.velocity.processor.compiler.SchemaCompiler;
+import com.nivaro.velocity.processor.definition.CompiledSchema;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.SchemaSource;

@@ -1,4 +1,4 @@
-/** Parses and validates the YAML schema described in {@code docs/schema.md}. A parsed schema is immutable. */
+/** The revisions of a schema ({@code docs/schema.md}), and how each follows from the previous one. They are immutable. */
 @NullMarked
 package com.nivaro.velocity.processor.schema;
 

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.delta.DeltaQueue;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;

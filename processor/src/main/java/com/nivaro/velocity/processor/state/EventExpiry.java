@@ -1,10 +1,10 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.ByteBuffer;

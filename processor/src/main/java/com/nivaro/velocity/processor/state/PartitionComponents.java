@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.Outbox;
+import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.schema.Schema;
 
 /** The replicated state of one partition, by responsibility. */

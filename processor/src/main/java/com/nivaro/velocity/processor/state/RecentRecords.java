@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.codec.ByteReader;

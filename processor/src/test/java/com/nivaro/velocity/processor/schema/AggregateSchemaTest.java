@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.schema;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

@@ -3,8 +3,9 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.compiler.ExpressionCompiler;
-import com.nivaro.velocity.processor.compiler.Members;
 import com.nivaro.velocity.processor.compiler.YamlValue;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.Members;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.ValueType;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.compiler.SchemaCompiler;
+import com.nivaro.velocity.processor.compiler.SchemaException;
+import com.nivaro.velocity.processor.definition.CompiledSchema;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.expression.Expression;
 import java.util.List;
 import org.junit.jupiter.api.Test;

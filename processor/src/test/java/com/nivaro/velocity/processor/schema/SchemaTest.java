@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;

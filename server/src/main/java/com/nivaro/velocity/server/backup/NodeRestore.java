@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.backup;
 
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.BackupEntries;
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.processor.apply.BackupEntries;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;

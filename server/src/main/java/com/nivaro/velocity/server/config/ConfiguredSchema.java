@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.config;
 
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.OutdatedTimeZones;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.List;
 import org.slf4j.Logger;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.processor.change.SchemaEffects;
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.security;
 
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.ClusterSecret;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.state;
+package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;

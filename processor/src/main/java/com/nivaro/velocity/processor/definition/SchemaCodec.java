@@ -1,6 +1,5 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
-import com.nivaro.velocity.processor.compiler.Members;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.ValueType;
 import com.nivaro.velocity.processor.window.CalendarWindow;

@@ -1,12 +1,8 @@
-package com.nivaro.velocity.processor.compiler;
+package com.nivaro.velocity.processor.definition;
 
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.Member.Variable;
 import com.nivaro.velocity.processor.expression.ValueType;
-import com.nivaro.velocity.processor.schema.AggregateDefinition;
-import com.nivaro.velocity.processor.schema.DecisionTarget;
-import com.nivaro.velocity.processor.schema.FieldDefinition;
-import com.nivaro.velocity.processor.schema.KeyDefinition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +15,7 @@ public final class Members {
 
     private Members() {}
 
-    static boolean isReservedName(String fieldName) {
+    public static boolean isReservedName(String fieldName) {
         return EVENT_IDENTITY.stream().anyMatch(member -> member.name().equals(fieldName));
     }
 

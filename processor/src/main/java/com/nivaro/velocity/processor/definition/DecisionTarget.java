@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 /**
  * What a decision acts on. Every decision also sees the aggregates and the state of the primary key. The

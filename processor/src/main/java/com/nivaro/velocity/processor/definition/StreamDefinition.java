@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
@@ -43,12 +43,12 @@ public record StreamDefinition(
         return hasRetention() && eventTime <= logTime - retentionMillis;
     }
 
-    StreamDefinition withKeys(List<KeyDefinition> newKeys) {
+    public StreamDefinition withKeys(List<KeyDefinition> newKeys) {
         return new StreamDefinition(
                 id, name, fields, newKeys, stateFields, decisions, requiredDecisionId, retentionMillis, hashAlgorithm);
     }
 
-    SchemaDescriptor.Stream toDescriptor() {
+    public SchemaDescriptor.Stream toDescriptor() {
         return new SchemaDescriptor.Stream(
                 name,
                 fields.stream().map(FieldDefinition::toDescriptor).toList(),

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 import com.nivaro.velocity.processor.window.TimeWindow;
 import java.util.Objects;

@@ -1,12 +1,12 @@
-package com.nivaro.velocity.processor.compiler;
+package com.nivaro.velocity.processor.change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.processor.schema.FieldDefinition;
+import com.nivaro.velocity.processor.compiler.SchemaException;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.SchemaException;
-import com.nivaro.velocity.processor.schema.StreamDefinition;
 import com.nivaro.velocity.protocol.SchemaSource;
 import org.junit.jupiter.api.Test;
 

@@ -1,12 +1,17 @@
-package com.nivaro.velocity.processor.aggregate;
+package com.nivaro.velocity.processor.apply;
 
+import com.nivaro.velocity.processor.aggregate.AggregatedEvent;
+import com.nivaro.velocity.processor.aggregate.Coverage;
+import com.nivaro.velocity.processor.aggregate.EventStatistics;
+import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ApplyProgress;
-import com.nivaro.velocity.processor.state.EventStatistics;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;

@@ -1,9 +1,7 @@
-package com.nivaro.velocity.processor.state;
+package com.nivaro.velocity.processor.format;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import com.nivaro.velocity.processor.format.CommandType;
-import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 
@@ -21,7 +19,7 @@ public final class StateDigest {
     private long sampleOffset;
     private long sampleValue;
 
-    StateDigest(int partition) {
+    public StateDigest(int partition) {
         this.partition = partition;
     }
 
@@ -47,11 +45,11 @@ public final class StateDigest {
         sampleValue = value;
     }
 
-    void writeCheckpoint(ByteWriter metadata) {
+    public void writeCheckpoint(ByteWriter metadata) {
         metadata.writeLong(value).writeVarLong(sampleOffset).writeLong(sampleValue);
     }
 
-    void restoreCheckpoint(ByteReader metadata) {
+    public void restoreCheckpoint(ByteReader metadata) {
         value = metadata.readLong();
         sampleOffset = metadata.readVarLong();
         sampleValue = metadata.readLong();

@@ -1,9 +1,14 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.compiler;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.change.SchemaChanges;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.compiler;
 
 /** A mistake in a schema. The message has the form {@code source:line: cause}. */
 public final class SchemaException extends IllegalArgumentException {

@@ -1,8 +1,9 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.compiler;
 
-import com.nivaro.velocity.processor.compiler.DecisionParser;
-import com.nivaro.velocity.processor.compiler.FieldParser;
-import com.nivaro.velocity.processor.compiler.YamlValue;
+import com.nivaro.velocity.processor.definition.DecisionDefinition;
+import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

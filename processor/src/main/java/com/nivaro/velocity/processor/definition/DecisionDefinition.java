@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Expression;
@@ -59,7 +59,7 @@ public record DecisionDefinition(
                 .toList();
     }
 
-    DecisionDefinition withParameters(List<FieldDefinition> newParameters) {
+    public DecisionDefinition withParameters(List<FieldDefinition> newParameters) {
         return new DecisionDefinition(
                 name,
                 target,
@@ -72,7 +72,7 @@ public record DecisionDefinition(
                 isDropped);
     }
 
-    DecisionDefinition toDropped() {
+    public DecisionDefinition toDropped() {
         return new DecisionDefinition(name, target, parameters, List.of(), Map.of(), Map.of(), Map.of(), 0, true);
     }
 

@@ -1,8 +1,7 @@
-package com.nivaro.velocity.processor.apply;
+package com.nivaro.velocity.processor.delta;
 
 import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
-import com.nivaro.velocity.processor.delta.DeltaBatch;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -31,7 +30,7 @@ public final class BackfillLossDetector {
     }
 
     /** Follows the deltas of a {@code CommandType#DELIVER}. */
-    void checkDelivery(ByteReader command) {
+    public void checkDelivery(ByteReader command) {
         header.readHeader(command);
         int source = header.source;
         if (header.deltaCount > 0 && header.getLastSequence() > sequenceBySource[source]) {
@@ -47,7 +46,7 @@ public final class BackfillLossDetector {
     }
 
     /** Follows a {@code CommandType#SKIP_DELTAS}. If it skips the start of a timeline, the source's loss is unknown. */
-    void checkSkip(ByteReader command, long logTime) {
+    public void checkSkip(ByteReader command, long logTime) {
         int source = command.readVarInt();
         long sequence = command.readVarLong();
         boolean skipsTimelineStart =
@@ -58,7 +57,7 @@ public final class BackfillLossDetector {
         sequenceBySource[source] = Math.max(sequenceBySource[source], sequence);
     }
 
-    void checkAddedColumn(Coverage coverage) {
+    public void checkAddedColumn(Coverage coverage) {
         if (!skippedSources.isEmpty()) {
             coverage.markDamaged();
         }

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.List;

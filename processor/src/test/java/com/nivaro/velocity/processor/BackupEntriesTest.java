@@ -1,10 +1,7 @@
-package com.nivaro.velocity.processor.apply;
+package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.processor.Requests;
-import com.nivaro.velocity.processor.TestReplica;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;

@@ -1,6 +1,5 @@
-package com.nivaro.velocity.processor.apply;
+package com.nivaro.velocity.processor;
 
-import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.state.PartitionLineage;

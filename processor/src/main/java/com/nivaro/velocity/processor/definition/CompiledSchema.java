@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 import java.util.List;
 

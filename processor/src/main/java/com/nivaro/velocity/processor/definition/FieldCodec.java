@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
@@ -11,7 +11,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** The stored form of fields, and of lists whose index is an id. See {@link SchemaCodec}. */
-final class FieldCodec {
+public final class FieldCodec {
     private FieldCodec() {}
 
     static void writeField(FieldDefinition field, ByteWriter writer) {
@@ -39,13 +39,13 @@ final class FieldCodec {
     }
 
     /** Reads a {@code var} index in {@code elements}. */
-    static <T> T readReference(ByteReader reader, List<T> elements) {
+    public static <T> T readReference(ByteReader reader, List<T> elements) {
         int index = reader.readVarInt();
         requireValid(index < elements.size(), "index=" + index);
         return elements.get(index);
     }
 
-    static void requireValid(boolean isValid, String partName) {
+    public static void requireValid(boolean isValid, String partName) {
         if (!isValid) {
             throw new MalformedDataException("the compiled schema has an invalid " + partName);
         }

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;

@@ -1,7 +1,7 @@
-package com.nivaro.velocity.processor.compiler;
+package com.nivaro.velocity.processor.change;
 
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.schema.SchemaException;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

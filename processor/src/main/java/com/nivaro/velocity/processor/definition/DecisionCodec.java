@@ -1,10 +1,9 @@
-package com.nivaro.velocity.processor.schema;
+package com.nivaro.velocity.processor.definition;
 
-import com.nivaro.velocity.processor.compiler.Members;
+import com.nivaro.velocity.processor.definition.DecisionDefinition.Requirement;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.ValueType;
-import com.nivaro.velocity.processor.schema.DecisionDefinition.Requirement;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.HashMap;
