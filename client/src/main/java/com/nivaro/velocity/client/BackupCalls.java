@@ -46,8 +46,9 @@ final class BackupCalls {
             request.pinnedNodeId = nodeId;
             answers.add(call.submitter().submit(request));
         }
-        return Futures.whenAllDone(
-                answers, () -> answers.stream().mapToLong(Futures::getResult).sum());
+        return FutureResults.whenAllDone(
+                answers,
+                () -> answers.stream().mapToLong(FutureResults::getResult).sum());
     }
 
     /** Returns the lowest time of a current read of each partition. An outcome can be looked up in any partition. */
@@ -65,10 +66,10 @@ final class BackupCalls {
                         (answer, answerPartition, nodeId) ->
                                 ReadHeader.read(answer, answerPartition).asOf()))
                 .toList();
-        return Futures.whenAllDone(
+        return FutureResults.whenAllDone(
                 reads,
                 () -> Instant.ofEpochMilli(
-                        reads.stream().mapToLong(Futures::getResult).min().orElseThrow()));
+                        reads.stream().mapToLong(FutureResults::getResult).min().orElseThrow()));
     }
 
     /** Uses writes, because a read could precede the first command of a new timeline. */
@@ -83,9 +84,9 @@ final class BackupCalls {
                                 Position.read(answer, answerPartition).offset(),
                                 Timeline.readList(answer, call.cluster().getClusterId()))))
                 .toList();
-        return Futures.whenAllDone(
+        return FutureResults.whenAllDone(
                 answers,
-                () -> new Lineage(answers.stream().map(Futures::getResult).toList()));
+                () -> new Lineage(answers.stream().map(FutureResults::getResult).toList()));
     }
 
     static CompletableFuture<Optional<Instant>> acceptRestore(Call call) {
@@ -98,8 +99,8 @@ final class BackupCalls {
                     (answer, answerPartition, nodeId) -> answer.readVarLong()));
         }
         return OperatorCalls.requireAllParts(answers)
-                .thenApply(ignored ->
-                        findLostSince(answers.stream().map(Futures::getResult).toList()));
+                .thenApply(ignored -> findLostSince(
+                        answers.stream().map(FutureResults::getResult).toList()));
     }
 
     /** A partition reports 0 unless it was restored. */

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.metrics.CallObserver;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
@@ -15,4 +16,5 @@ record ClientOptions(
         boolean readYourWrites,
         int maxInFlight,
         @Nullable ClientTls tls,
-        @Nullable Credential credential) {}
+        @Nullable Credential credential,
+        @Nullable CallObserver observer) {}

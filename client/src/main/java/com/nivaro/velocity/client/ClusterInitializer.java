@@ -16,7 +16,9 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.SimpleChannelInboundHandler;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
 import java.time.Duration;
 import java.util.Objects;
@@ -41,7 +43,7 @@ record ClusterInitializer(ClientOptions options) {
                 InetSocketAddress server =
                         options.servers().get(attempt % options.servers().size());
                 try {
-                    return sendRequest(loop, server);
+                    return sendRequest(loop, server, attempt / options.servers().size());
                 } catch (VelocityException failure) {
                     if (!failure.isRetryable()) {
                         throw failure;
@@ -60,14 +62,15 @@ record ClusterInitializer(ClientOptions options) {
         }
     }
 
-    private boolean sendRequest(EventLoopGroup loop, InetSocketAddress server) throws InterruptedException {
+    private boolean sendRequest(EventLoopGroup loop, InetSocketAddress server, int addressIndex)
+            throws InterruptedException {
         RequestHandler handler = new RequestHandler(options, server);
         ChannelFuture connection = new Bootstrap()
                 .group(loop)
                 .channel(NettyTransport.getChannelClass())
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
                 .handler(handler)
-                .connect(server)
+                .connect(resolveServer(server, addressIndex))
                 .addListener(result -> {
                     if (!result.isSuccess()) {
                         handler.answer.completeExceptionally(result.cause());
@@ -89,6 +92,15 @@ record ClusterInitializer(ClientOptions options) {
                                                     TlsHandlers.describeTlsFailure(cause), cause::toString)));
         } finally {
             connection.channel().close();
+        }
+    }
+
+    private static InetSocketAddress resolveServer(InetSocketAddress server, int addressIndex) {
+        try {
+            InetAddress[] addresses = InetAddress.getAllByName(server.getHostString());
+            return new InetSocketAddress(addresses[addressIndex % addresses.length], server.getPort());
+        } catch (UnknownHostException exception) {
+            throw new VelocityException(ErrorCode.NO_QUORUM, exception.toString());
         }
     }
 

@@ -23,10 +23,12 @@ import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.util.ReferenceCountUtil;
+import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,15 +64,26 @@ final class Connection {
     private boolean probing;
     private long schemaVersion;
     private int failureCount;
+
+    /** Selects among the addresses of the host name. It advances whenever a socket fails before its WELCOME. */
+    private int addressIndex;
+
     private int unansweredCount;
     private int silentCheckCount;
     private String lastFailure = "no answer yet";
 
     /** {@code nodeId} is {@link NodeAddress#NO_NODE} for a seed address, which may lead to any node. */
-    Connection(ConnectionPool pool, EventLoop eventLoop, InetSocketAddress address, int nodeId, int shardIndex) {
+    Connection(
+            ConnectionPool pool,
+            EventLoop eventLoop,
+            InetSocketAddress address,
+            int addressIndex,
+            int nodeId,
+            int shardIndex) {
         this.pool = pool;
         this.eventLoop = eventLoop;
         this.address = address;
+        this.addressIndex = addressIndex;
         this.nodeId = nodeId;
         this.shardIndex = shardIndex;
     }
@@ -81,6 +94,10 @@ final class Connection {
 
     InetSocketAddress getAddress() {
         return address;
+    }
+
+    int getAddressIndex() {
+        return addressIndex;
     }
 
     long getSchemaVersion() {
@@ -123,9 +140,8 @@ final class Connection {
             return;
         }
         silentCheckCount = 0;
-        ChannelFuture connectFuture = new Bootstrap()
+        ChannelFuture registration = new Bootstrap()
                 .group(eventLoop)
-                .resolver(BackgroundResolver.SYSTEM)
                 .channel(NettyTransport.getChannelClass())
                 .option(ChannelOption.TCP_NODELAY, true)
                 .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
@@ -134,27 +150,46 @@ final class Connection {
                         ChannelOption.WRITE_BUFFER_WATER_MARK,
                         new WriteBufferWaterMark(MAX_UNSENT_BYTES / 2, MAX_UNSENT_BYTES))
                 .handler(new SocketHandler())
-                .connect(address);
-        Channel newChannel = connectFuture.channel();
+                .register();
+        Channel newChannel = registration.channel();
         channel = newChannel;
-        connectFuture.addListener(result -> {
-            if (!result.isSuccess()) {
-                replaceSocket(newChannel, describeFailure(result.cause()));
+        continueAfter(registration, newChannel, registered -> resolveAddress(newChannel));
+    }
+
+    private void resolveAddress(Channel newChannel) {
+        continueAfter(BackgroundResolver.SYSTEM.getResolver(eventLoop).resolveAll(address), newChannel, resolved -> {
+            if (nodeId == NodeAddress.NO_NODE) {
+                pool.addSeeds(address, resolved.size());
+            }
+            InetSocketAddress selected = resolved.get(Math.floorMod(addressIndex, resolved.size()));
+            continueAfter(newChannel.connect(selected), newChannel, connected -> sendHello(newChannel));
+        });
+    }
+
+    /** Runs {@code nextStep} once {@code step} has succeeded, unless {@code newChannel} has been replaced by then. */
+    private <T> void continueAfter(Future<T> step, Channel newChannel, Consumer<T> nextStep) {
+        step.addListener(done -> {
+            if (!step.isSuccess()) {
+                replaceSocket(newChannel, describeFailure(step.cause()));
             } else if (newChannel.equals(channel)) {
-                ClientTls tls = pool.getTls();
-                if (tls == null ? !permitsPlaintext(newChannel) : !startTls(newChannel, tls)) {
-                    return;
-                }
-                int prefixOffset = FrameType.HELLO.beginFrame(output);
-                new Hello(Hello.Role.CLIENT, shardIndex).write(output);
-                Credential credential = pool.getCredential();
-                if (credential != null) {
-                    output.writeString(credential.getSecret());
-                }
-                output.endLengthPrefix(prefixOffset);
-                flush();
+                nextStep.accept(step.getNow());
             }
         });
+    }
+
+    private void sendHello(Channel newChannel) {
+        ClientTls tls = pool.getTls();
+        if (tls == null ? !permitsPlaintext(newChannel) : !startTls(newChannel, tls)) {
+            return;
+        }
+        int prefixOffset = FrameType.HELLO.beginFrame(output);
+        new Hello(Hello.Role.CLIENT, shardIndex).write(output);
+        Credential credential = pool.getCredential();
+        if (credential != null) {
+            output.writeString(credential.getSecret());
+        }
+        output.endLengthPrefix(prefixOffset);
+        flush();
     }
 
     /** Buffers a request until the pool's next flush. */
@@ -240,6 +275,7 @@ final class Connection {
             return;
         }
         boolean wasReady = ready;
+        addressIndex += wasReady ? 0 : 1;
         channel = null;
         ready = false;
         probing = false;

@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -28,6 +29,7 @@ import org.slf4j.LoggerFactory;
 
 /** Discovers the cluster, then keeps a connection to each shard of each node. Confined to the I/O thread, except where noted. */
 final class ConnectionPool {
+    private static final int MAX_SEEDS_PER_NAME = 16;
     private static final Logger LOGGER = LoggerFactory.getLogger(ConnectionPool.class);
 
     private final Dispatcher dispatcher;
@@ -194,7 +196,7 @@ final class ConnectionPool {
         }
         ClusterMetadata cluster = metadata;
         if (cluster == null) {
-            connectCluster(connection.getAddress(), welcome);
+            connectCluster(connection, welcome);
             return false;
         }
         if (!welcome.layout().getClusterId().equals(cluster.getClusterId())) {
@@ -214,18 +216,36 @@ final class ConnectionPool {
         NodeAddress node = cluster.getLayout().getNode(connection.getNodeId());
         if (welcome.nodeId() != node.id() && !connection.getAddress().equals(getAdvertisedAddress(node))) {
             // The seed address leads to several nodes, as a load balancer's does.
-            reconnectNode(cluster.getLayout(), node.id(), getAdvertisedAddress(node), welcome.shardCount());
+            reconnectNode(cluster.getLayout(), node.id(), getAdvertisedAddress(node), 0, welcome.shardCount());
             return false;
         }
         cluster.requireCompatible(welcome, node.id());
         cluster.updateHashings(welcome.hashings(), welcome.schema().version());
         cluster.updateSchema(welcome.schema());
         if (welcome.shardCount() != getConnections(node.id()).size()) {
-            reconnectNode(cluster.getLayout(), node.id(), connection.getAddress(), welcome.shardCount());
+            reconnectNode(
+                    cluster.getLayout(),
+                    node.id(),
+                    connection.getAddress(),
+                    connection.getAddressIndex(),
+                    welcome.shardCount());
             return false;
         }
         updateLayout(cluster, welcome.layout());
         return true;
+    }
+
+    /** Gives each of the {@code addressCount} addresses of a seed's name a connection, so that a silent one delays nothing. */
+    void addSeeds(InetSocketAddress address, int addressCount) {
+        List<Connection> seeds = new ArrayList<>(getConnections(NodeAddress.NO_NODE));
+        int seedCount = (int)
+                seeds.stream().filter(seed -> seed.getAddress().equals(address)).count();
+        for (int index = seedCount; index < Math.min(addressCount, MAX_SEEDS_PER_NAME); index++) {
+            Connection seed = new Connection(this, eventLoop, address, index, NodeAddress.NO_NODE, 0);
+            seeds.add(seed);
+            eventLoop.execute(seed::open);
+        }
+        connectionsByNode.put(NodeAddress.NO_NODE, List.copyOf(seeds));
     }
 
     void onReady(List<PartitionOwner> owners) {
@@ -259,7 +279,7 @@ final class ConnectionPool {
         }
     }
 
-    private void connectCluster(InetSocketAddress seedAddress, Welcome welcome) {
+    private void connectCluster(Connection seedConnection, Welcome welcome) {
         ClusterLayout layout = welcome.layout();
         ClusterMetadata cluster = new ClusterMetadata(layout, welcome.schema(), options.readYourWrites());
         cluster.updateHashings(welcome.hashings(), welcome.schema().version());
@@ -278,10 +298,11 @@ final class ConnectionPool {
                 .mapToObj(partition -> new PartitionRoute(localIndex))
                 .toArray(PartitionRoute[]::new);
         defaultShardCount = welcome.shardCount();
+        int seedAddressIndex = seedConnection.getAddressIndex();
         closeConnections(NodeAddress.NO_NODE);
         if (layout.findNode(welcome.nodeId()) != null) {
             // The seed address is known to work.
-            openConnections(welcome.nodeId(), seedAddress, defaultShardCount);
+            openConnections(welcome.nodeId(), seedConnection.getAddress(), seedAddressIndex, defaultShardCount);
         }
         connectNodes(layout);
         metadata = cluster;
@@ -311,7 +332,7 @@ final class ConnectionPool {
     private void connectNodes(ClusterLayout layout) {
         for (NodeAddress node : layout.getNodes()) {
             if (getConnections(node.id()).isEmpty()) {
-                openConnections(node.id(), getAdvertisedAddress(node), defaultShardCount);
+                openConnections(node.id(), getAdvertisedAddress(node), 0, defaultShardCount);
             }
         }
         layout.streamGroups()
@@ -321,15 +342,16 @@ final class ConnectionPool {
                                 .toArray(Connection[]::new)));
     }
 
-    private void reconnectNode(ClusterLayout layout, int nodeId, InetSocketAddress address, int shardCount) {
+    private void reconnectNode(
+            ClusterLayout layout, int nodeId, InetSocketAddress address, int addressIndex, int shardCount) {
         getConnections(nodeId).forEach(Connection::close);
-        openConnections(nodeId, address, shardCount);
+        openConnections(nodeId, address, addressIndex, shardCount);
         connectNodes(layout);
     }
 
-    private void openConnections(int nodeId, InetSocketAddress address, int shardCount) {
+    private void openConnections(int nodeId, InetSocketAddress address, int addressIndex, int shardCount) {
         List<Connection> connections = IntStream.range(0, shardCount)
-                .mapToObj(shardIndex -> new Connection(this, eventLoop, address, nodeId, shardIndex))
+                .mapToObj(shardIndex -> new Connection(this, eventLoop, address, addressIndex, nodeId, shardIndex))
                 .toList();
         connectionsByNode.put(nodeId, connections);
         // A new socket can reuse the descriptor of one just closed, whose events are still in the current epoll batch.
@@ -343,7 +365,7 @@ final class ConnectionPool {
 
     private void openSeeds() {
         List<Connection> seeds = options.servers().stream()
-                .map(address -> new Connection(this, eventLoop, address, NodeAddress.NO_NODE, 0))
+                .map(address -> new Connection(this, eventLoop, address, 0, NodeAddress.NO_NODE, 0))
                 .toList();
         connectionsByNode.put(NodeAddress.NO_NODE, seeds);
         seeds.forEach(Connection::open);

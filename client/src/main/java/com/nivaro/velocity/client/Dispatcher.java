@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.metrics.CallObserver;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -10,7 +11,9 @@ import com.nivaro.velocity.protocol.frame.Responses;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.Arrays;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Routes, retries, hedges and completes requests. Confined to the I/O thread. */
@@ -31,6 +34,7 @@ final class Dispatcher {
     private final EventLoop eventLoop;
     private final ConnectionPool pool;
     private final InFlightLimit inFlight;
+    private final @Nullable CallObserver observer;
     private final RequestTable table = new RequestTable(System.nanoTime());
     private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
     private final AttemptBudget overloadRetryBudget = new AttemptBudget(10_000);
@@ -40,6 +44,7 @@ final class Dispatcher {
     Dispatcher(EventLoop eventLoop, ClientOptions options, InFlightLimit inFlight) {
         this.eventLoop = eventLoop;
         this.inFlight = inFlight;
+        observer = options.observer();
         pool = new ConnectionPool(this, eventLoop, options);
     }
 
@@ -49,6 +54,15 @@ final class Dispatcher {
 
     ConnectionPool getPool() {
         return pool;
+    }
+
+    boolean isIdle() {
+        return table.isEmpty();
+    }
+
+    /** See {@link RequestTable#streamUnsynchronized}. */
+    Stream<Request<?>> streamRequests() {
+        return table.streamUnsynchronized();
     }
 
     void addRequest(Request<?> request, long nowNanos) {
@@ -100,6 +114,10 @@ final class Dispatcher {
             if (index != Request.NONE) {
                 request.pendingMask &= ~(1 << index);
                 request.possiblyLogged = true;
+                if (request.wasRefusedWith(ErrorCode.NOT_OWNER)) {
+                    // That redirect preceded the lost attempt, so it is no sign that the owner denies its ownership.
+                    request.lastRefusal = null;
+                }
                 schedule(request, nowNanos);
             } else if (request.kind == Request.Kind.OPERATOR && request.pendingMask == 0) {
                 schedule(request, nowNanos);
@@ -278,6 +296,9 @@ final class Dispatcher {
         request.triedMask |= 1 << index;
         if (request.firstCandidateIndex == Request.NONE) {
             request.firstCandidateIndex = index;
+        } else if (observer != null) {
+            // In a task of its own, an observer that throws cannot leave the request half sent.
+            eventLoop.execute(() -> observer.recordRetry(request.type.name().toLowerCase(Locale.ROOT)));
         }
         long timeoutMillis = (request.nodeDeadlineNanos - nowNanos + MILLISECOND - 1) / MILLISECOND;
         request.candidates[index].writeRequest(

@@ -34,7 +34,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         List<CompletableFuture<PartitionPage>> reads = IntStream.range(0, feed.getPartitionCount())
                 .mapToObj(partition -> feed.readPartition(partition, cursor.getExpectedCount(partition)))
                 .toList();
-        return Futures.whenAllDone(reads, () -> feed.createPage(reads));
+        return FutureResults.whenAllDone(reads, () -> feed.createPage(reads));
     }
 
     /** Reads again if the timelines in the answer show that {@code skipCount} was not the cursor's position. */
@@ -79,7 +79,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 .limit(limit)
                 .toList();
         if (outcomes.isEmpty()) {
-            reads.forEach(Futures::getResult);
+            reads.forEach(FutureResults::getResult);
         }
         Map<Integer, List<Timeline>> timelinesByPartition =
                 pages.stream().collect(Collectors.toMap(PartitionPage::partition, PartitionPage::timelines));

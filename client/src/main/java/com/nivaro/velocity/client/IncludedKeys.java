@@ -33,7 +33,7 @@ final class IncludedKeys {
                 }
             }
         }
-        return Futures.whenAllDone(reads.values(), () -> addAnswers(result, keyNames, reads));
+        return FutureResults.whenAllDone(reads.values(), () -> addAnswers(result, keyNames, reads));
     }
 
     private static AppendResult addAnswers(

@@ -22,11 +22,11 @@ final class OperatorCalls {
         Map<NodeAddress, CompletableFuture<List<ShardStatus>>> answers = new LinkedHashMap<>();
         ClusterLayout layout = call.cluster().getLayout();
         layout.getNodes().forEach(node -> answers.put(node, getShardStatuses(call, node.id())));
-        return Futures.whenAllDone(answers.values(), () -> {
+        return FutureResults.whenAllDone(answers.values(), () -> {
             StatusMerger merger = new StatusMerger(call.cluster(), layout);
             answers.forEach((node, answer) -> {
                 try {
-                    merger.addNode(node, Futures.getResult(answer));
+                    merger.addNode(node, FutureResults.getResult(answer));
                 } catch (VelocityException exception) {
                     merger.addUnreachableNode(node, String.valueOf(exception.getMessage()));
                 }
@@ -71,7 +71,7 @@ final class OperatorCalls {
                     List<VelocityException> refusals = new ArrayList<>();
                     for (CompletableFuture<?> part : parts) {
                         try {
-                            Futures.getResult(part);
+                            FutureResults.getResult(part);
                         } catch (VelocityException refusal) {
                             refusals.add(refusal);
                         }
@@ -102,8 +102,9 @@ final class OperatorCalls {
                             0, call.submitter().getShardCount(nodeId))
                     .mapToObj(shardIndex -> shardIndex == 0 ? firstAnswer : requestStatus.apply(shardIndex))
                     .toList();
-            return Futures.whenAllDone(
-                    answers, () -> answers.stream().map(Futures::getResult).toList());
+            return FutureResults.whenAllDone(
+                    answers,
+                    () -> answers.stream().map(FutureResults::getResult).toList());
         });
     }
 }

@@ -6,7 +6,6 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A request has at most one unanswered attempt per candidate connection, so all attempts share one request id.
  */
-final class Request<T> extends CompletableFuture<T> {
+final class Request<T> extends ClientFuture<T> {
     static final int NONE = -1;
 
     private static final Connection[] NO_CANDIDATES = {};
@@ -131,7 +130,7 @@ final class Request<T> extends CompletableFuture<T> {
     }
 
     /** A binding alone decides nothing, and the first byte of a metadata command says whether it is a dry run. */
-    private boolean hasEffect() {
+    boolean hasEffect() {
         return switch (type) {
             case APPEND, DECIDE, ACCEPT_RESTORE, ACCEPT_DATA_LOSS -> true;
             case METADATA_COMMAND -> body.getArray()[0] == 0;

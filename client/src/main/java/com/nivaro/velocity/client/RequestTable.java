@@ -1,7 +1,9 @@
 package com.nivaro.velocity.client;
 
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,11 @@ final class RequestTable {
                 action.accept(request);
             }
         }
+    }
+
+    /** Returns the requests to another thread, which may miss new ones and see removed ones. */
+    Stream<Request<?>> streamUnsynchronized() {
+        return Arrays.stream(requests).filter(Objects::nonNull);
     }
 
     /** Replaces the wake-up time of {@code request}. Returns it rounded up to the wheel's resolution, about 0.5 ms. */

@@ -52,7 +52,7 @@ final class SchemaCalls {
                             return SchemaProgress.read(answer);
                         }))
                 .toList();
-        return Futures.whenAllDone(
-                reads, () -> reads.stream().map(Futures::getResult).toList());
+        return FutureResults.whenAllDone(
+                reads, () -> reads.stream().map(FutureResults::getResult).toList());
     }
 }

@@ -2,10 +2,14 @@ package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import java.time.Duration;
 import java.util.Queue;
+import java.util.Spliterators;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 import org.jspecify.annotations.Nullable;
 
@@ -15,6 +19,11 @@ final class Submitter {
     private static final int MAX_BATCH_SIZE = 2048;
 
     private static final int MAX_WRITES_PER_SECOND = 12_000;
+
+    private static final long MAX_DRAIN_NANOS = TimeUnit.DAYS.toNanos(1);
+
+    /** Bounds the wait for an I/O thread that a callback blocks. */
+    private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final PacedEventLoop eventLoop;
     private final Dispatcher dispatcher;
@@ -26,6 +35,8 @@ final class Submitter {
 
     private final AtomicBoolean wakeUpRequested = new AtomicBoolean();
 
+    private volatile boolean closing;
+
     /** Set by the I/O thread when it stops consuming {@code queue}. */
     private volatile boolean stopped;
 
@@ -34,6 +45,7 @@ final class Submitter {
         eventLoop = new PacedEventLoop(options.threadFactory(), MAX_WRITES_PER_SECOND, this::sendRequests);
         dispatcher = new Dispatcher(eventLoop, options, inFlight);
         eventLoop.execute(dispatcher.getPool()::start);
+        StallWatchdog.watchLoop(eventLoop, () -> Stream.concat(streamQueue(), dispatcher.streamRequests()));
     }
 
     @Nullable
@@ -50,6 +62,7 @@ final class Submitter {
     }
 
     <T> Request<T> submit(Request<T> request) {
+        request.setEventLoop(eventLoop);
         // An operator must be able to inspect a cluster through a saturated client.
         int limit = request.kind == Request.Kind.OPERATOR ? 2 * VelocityClientBuilder.MAX_IN_FLIGHT_LIMIT : maxInFlight;
         if (!inFlight.tryAcquire(limit)) {
@@ -67,16 +80,44 @@ final class Submitter {
         return request;
     }
 
-    void close() {
-        runOnIoThread(() -> {
+    <T extends @Nullable Object> ClientFuture<T> createFuture() {
+        ClientFuture<T> future = new ClientFuture<>();
+        future.setEventLoop(eventLoop);
+        return future;
+    }
+
+    /** Returns whether new calls are refused. Accepted ones can still submit their further requests. */
+    boolean isClosing() {
+        return closing;
+    }
+
+    /** Stops the I/O thread once no request is left, or after {@code drainTimeout}. Other threads wait for that. */
+    void close(Duration drainTimeout) {
+        long drainNanos = Math.min(Math.max(0, TimeUnit.NANOSECONDS.convert(drainTimeout)), MAX_DRAIN_NANOS);
+        closing = true;
+        runOnIoThread(() -> eventLoop.schedule(this::stopLoop, drainNanos, TimeUnit.NANOSECONDS));
+        try {
+            if (!isIoThread()) {
+                eventLoop.terminationFuture().await(drainNanos + STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+            }
+        } catch (InterruptedException exception) {
+            runOnIoThread(this::stopLoop);
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void stopLoop() {
+        if (!stopped) {
             stopped = true;
             dispatcher.close();
             failQueuedRequests();
-            eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS);
-        });
-        if (!isIoThread()) {
-            eventLoop.terminationFuture().awaitUninterruptibly();
+            eventLoop.shutdownGracefully(0, STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
         }
+    }
+
+    /** The queue's iterator is weakly consistent, so the stream must not assume a size. */
+    private Stream<Request<?>> streamQueue() {
+        return StreamSupport.stream(Spliterators.spliteratorUnknownSize(queue.iterator(), 0), false);
     }
 
     private void runOnIoThread(Runnable task) {
@@ -101,6 +142,9 @@ final class Submitter {
         int count = 0;
         for (; count < MAX_BATCH_SIZE && (request = queue.poll()) != null; count++) {
             dispatcher.addRequest(request, nowNanos);
+        }
+        if (closing && dispatcher.isIdle() && queue.isEmpty()) {
+            eventLoop.execute(this::stopLoop);
         }
         eventLoop.writeDeferrable(dispatcher.getPool()::flush);
         return count == MAX_BATCH_SIZE ? nowNanos : Long.MAX_VALUE;

@@ -9,18 +9,14 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,21 +25,22 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each call is retried until its timeout, and fails with {@link VelocityException}: blocking methods throw it, and
  * asynchronous ones complete their future with it. Futures complete on the client's I/O thread, so callbacks must not
- * block.
+ * block: waiting for this client there throws {@link IllegalStateException}. Blocking methods end on an interrupt.
  */
 public final class VelocityClient implements AutoCloseable {
     public static final int DEFAULT_OUTCOME_PAGE_SIZE = 1_000;
     public static final int MAX_OUTCOME_PAGE_SIZE = 10_000;
 
+    private static final Duration DEFAULT_DRAIN_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration MAX_TIMEOUT = Duration.ofMillis(Limits.MAX_TIMEOUT_MILLIS);
 
     private final Submitter submitter;
-    private final long defaultTimeoutNanos;
+    private final CallExecutor calls;
     private volatile boolean hasChangedMetadata;
 
     VelocityClient(ClientOptions options) {
-        defaultTimeoutNanos = toTimeoutNanos(options.timeout());
         submitter = new Submitter(options);
+        calls = new CallExecutor(submitter, options);
     }
 
     public static VelocityClientBuilder builder() {
@@ -56,7 +53,7 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Appends {@code event} at most once, and returns its primary key's aggregates once it is durable in two zones. */
     public CompletableFuture<AppendResult> appendAsync(String stream, Event event, AppendOptions options) {
-        return startCall(options.timeout(), call -> EventCalls.append(call, stream, event, options));
+        return calls.startCall("append", options.timeout(), call -> EventCalls.append(call, stream, event, options));
     }
 
     public AppendResult append(String stream, Event event) {
@@ -64,7 +61,7 @@ public final class VelocityClient implements AutoCloseable {
     }
 
     public AppendResult append(String stream, Event event, AppendOptions options) {
-        return waitFor(() -> appendAsync(stream, event, options));
+        return waitForWrite(() -> appendAsync(stream, event, options));
     }
 
     public CompletableFuture<ReadResult> readAsync(String stream, String keyName, String keyValue) {
@@ -74,7 +71,8 @@ public final class VelocityClient implements AutoCloseable {
     /** Reads the aggregates of a primary or secondary key. A key without events has zero counts and sums. */
     public CompletableFuture<ReadResult> readAsync(
             String stream, String keyName, String keyValue, ReadOptions options) {
-        return startCall(
+        return calls.startCall(
+                "read",
                 options.timeout(),
                 call -> EventCalls.readAggregates(call, call.cluster().getStream(stream), keyName, keyValue, options));
     }
@@ -89,13 +87,15 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Reads the event {@code id} of the primary key value {@code key}. */
     public CompletableFuture<EventResult> readEventAsync(String stream, String key, String id, ReadOptions options) {
-        return startCall(options.timeout(), call -> EventCalls.readEvent(call, stream, null, key, id, options));
+        return calls.startCall(
+                "read_event", options.timeout(), call -> EventCalls.readEvent(call, stream, null, key, id, options));
     }
 
     /** Reads an event, and fails with {@code UNKNOWN_KEY_NAME} unless {@code keyName} is the primary key's name. */
     public CompletableFuture<EventResult> readEventAsync(
             String stream, String keyName, String key, String id, ReadOptions options) {
-        return startCall(options.timeout(), call -> EventCalls.readEvent(call, stream, keyName, key, id, options));
+        return calls.startCall(
+                "read_event", options.timeout(), call -> EventCalls.readEvent(call, stream, keyName, key, id, options));
     }
 
     public EventResult readEvent(String stream, String key, String id, ReadOptions options) {
@@ -105,7 +105,10 @@ public final class VelocityClient implements AutoCloseable {
     /** Reads the state fields of a primary key. One that no decision has set has its default. */
     public CompletableFuture<StateResult> readStateAsync(
             String stream, String keyName, String keyValue, ReadOptions options) {
-        return startCall(options.timeout(), call -> DecisionCalls.readState(call, stream, keyName, keyValue, options));
+        return calls.startCall(
+                "read_state",
+                options.timeout(),
+                call -> DecisionCalls.readState(call, stream, keyName, keyValue, options));
     }
 
     public StateResult readState(String stream, String keyName, String keyValue, ReadOptions options) {
@@ -114,11 +117,11 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Executes a decision, or replays the stored outcome of its idempotency key. */
     public CompletableFuture<DecisionResult> decideAsync(String stream, DecisionRequest request) {
-        return startCall(request.getTimeout(), call -> DecisionCalls.decide(call, stream, request));
+        return calls.startCall("decide", request.getTimeout(), call -> DecisionCalls.decide(call, stream, request));
     }
 
     public DecisionResult decide(String stream, DecisionRequest request) {
-        return waitFor(() -> decideAsync(stream, request));
+        return waitForWrite(() -> decideAsync(stream, request));
     }
 
     public CompletableFuture<Optional<DecisionResult>> findOutcomeAsync(
@@ -129,8 +132,10 @@ public final class VelocityClient implements AutoCloseable {
     /** Returns a stored outcome without executing anything. The answer is never stale, whatever {@code options} allow. */
     public CompletableFuture<Optional<DecisionResult>> findOutcomeAsync(
             String stream, String decision, String idempotencyKey, ReadOptions options) {
-        return startCall(
-                options.timeout(), call -> DecisionCalls.findOutcome(call, stream, decision, idempotencyKey, options));
+        return calls.startCall(
+                "find_outcome",
+                options.timeout(),
+                call -> DecisionCalls.findOutcome(call, stream, decision, idempotencyKey, options));
     }
 
     public Optional<DecisionResult> findOutcome(String stream, String decision, String idempotencyKey) {
@@ -149,7 +154,10 @@ public final class VelocityClient implements AutoCloseable {
     /** Returns up to {@code limit} outcomes after {@code cursor}, or from the start if it is null. Never stale. */
     public CompletableFuture<OutcomePage> readOutcomesAsync(
             String stream, @Nullable String cursor, int limit, ReadOptions options) {
-        return startCall(options.timeout(), call -> FeedCall.readOutcomes(call, stream, cursor, limit, options));
+        return calls.startCall(
+                "read_outcomes",
+                options.timeout(),
+                call -> FeedCall.readOutcomes(call, stream, cursor, limit, options));
     }
 
     public OutcomePage readOutcomes(String stream, @Nullable String cursor) {
@@ -166,7 +174,7 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Asks every shard of every node. A node that does not answer within {@code timeout} is reported as unreachable. */
     public CompletableFuture<ClusterStatus> getStatusAsync(@Nullable Duration timeout) {
-        return startCall(timeout, OperatorCalls::getStatus);
+        return calls.startCall("get_status", timeout, OperatorCalls::getStatus);
     }
 
     public ClusterStatus getStatus() {
@@ -175,7 +183,8 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Checkpoints every replica, waiting up to 10 minutes. Fails, after the others are done, if a node is unreachable. */
     public CompletableFuture<Void> checkpointAsync() {
-        return startCall(
+        return calls.startCall(
+                "checkpoint",
                 MAX_TIMEOUT,
                 call -> OperatorCalls.sendToReplicas(
                         call,
@@ -191,11 +200,14 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Lets the replicas of {@code nodeId} vote without proof that their disk is current. Acknowledged writes can be lost. */
     public CompletableFuture<Void> acceptDataLossAsync(int nodeId) {
-        return startCall(null, call -> OperatorCalls.sendToReplicas(call, FrameType.ACCEPT_DATA_LOSS, List.of(nodeId)));
+        return calls.startCall(
+                "accept_data_loss",
+                null,
+                call -> OperatorCalls.sendToReplicas(call, FrameType.ACCEPT_DATA_LOSS, List.of(nodeId)));
     }
 
     public void acceptDataLoss(int nodeId) {
-        waitFor(() -> acceptDataLossAsync(nodeId));
+        waitForWrite(() -> acceptDataLossAsync(nodeId));
     }
 
     /**
@@ -203,11 +215,11 @@ public final class VelocityClient implements AutoCloseable {
      * again. Returns the instant from which writes may be lost, or nothing if the cluster was never restored.
      */
     public CompletableFuture<Optional<Instant>> acceptRestoreAsync() {
-        return startCall(null, BackupCalls::acceptRestore);
+        return calls.startCall("accept_restore", null, BackupCalls::acceptRestore);
     }
 
     public Optional<Instant> acceptRestore() {
-        return waitFor(this::acceptRestoreAsync);
+        return waitForWrite(this::acceptRestoreAsync);
     }
 
     /**
@@ -215,7 +227,7 @@ public final class VelocityClient implements AutoCloseable {
      * have survived a restore or an accepted data loss.
      */
     public CompletableFuture<Lineage> markHistoryAsync() {
-        return startCall(null, BackupCalls::markHistory);
+        return calls.startCall("mark_history", null, BackupCalls::markHistory);
     }
 
     public Lineage markHistory() {
@@ -224,18 +236,19 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Returns the time of the cluster, which does not depend on the clock of this machine. */
     public CompletableFuture<Instant> readClusterTimeAsync(Duration timeout) {
-        return startCall(timeout, BackupCalls::readClusterTime);
+        return calls.startCall("read_cluster_time", timeout, BackupCalls::readClusterTime);
     }
 
     /** Runs one step of {@code velocity backup} on one replica of each partition, and returns their retained bytes. */
     public CompletableFuture<Long> runBackupStepAsync(
             BackupTicket ticket, BackupStep step, List<Integer> nodeIdByPartition, Duration timeout) {
-        return startCall(timeout, call -> BackupCalls.runStep(call, ticket, step, nodeIdByPartition));
+        return calls.startCall(
+                "run_backup_step", timeout, call -> BackupCalls.runStep(call, ticket, step, nodeIdByPartition));
     }
 
     /** Returns a recent version of the cluster's metadata, also while the metadata group has no leader. */
     public CompletableFuture<MetadataState> getMetadataAsync() {
-        return startCall(null, MetadataCalls::readMetadata);
+        return calls.startCall("get_metadata", null, MetadataCalls::readMetadata);
     }
 
     public MetadataState getMetadata() {
@@ -244,7 +257,8 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Returns the metadata after {@code command}, once that is committed; a dry run changes nothing. */
     public CompletableFuture<MetadataState> submitMetadataCommandAsync(MetadataCommand command, boolean isDryRun) {
-        return startCall(
+        return calls.startCall(
+                "submit_metadata_command",
                 null,
                 call -> MetadataCalls.submitCommand(call, command, isDryRun).thenApply(state -> {
                     if (!isDryRun) {
@@ -260,12 +274,12 @@ public final class VelocityClient implements AutoCloseable {
     }
 
     public MetadataState submitMetadataCommand(MetadataCommand command, boolean isDryRun) {
-        return waitFor(() -> submitMetadataCommandAsync(command, isDryRun));
+        return waitForWrite(() -> submitMetadataCommandAsync(command, isDryRun));
     }
 
     /** Returns each partition's schema version, backfill and incomplete aggregates, by partition. Never stale. */
     public CompletableFuture<List<SchemaProgress>> getSchemaProgressAsync() {
-        return startCall(null, SchemaCalls::readProgress);
+        return calls.startCall("get_schema_progress", null, SchemaCalls::readProgress);
     }
 
     public List<SchemaProgress> getSchemaProgress() {
@@ -291,7 +305,7 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Returns the newest schema once nodes of two zones have answered, so that no announcement is still in transit. */
     public CompletableFuture<SchemaDescriptor> refreshSchemaAsync(Duration timeout) {
-        return startCall(timeout, SchemaCalls::refreshSchema);
+        return calls.startCall("refresh_schema", timeout, SchemaCalls::refreshSchema);
     }
 
     /** Returns the newest schema that a node has announced. */
@@ -299,20 +313,18 @@ public final class VelocityClient implements AutoCloseable {
         return waitForCluster(null).getSchema();
     }
 
-    /** Fails the unfinished calls and stops the I/O thread. */
+    /** Refuses new calls, waits up to 5 s for the unfinished ones, and stops the I/O thread. */
     @Override
     public void close() {
-        submitter.close();
+        close(DEFAULT_DRAIN_TIMEOUT);
     }
 
-    static long toTimeoutNanos(Duration timeout) {
-        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
-        if (timeoutMillis < 1 || timeoutMillis > Limits.MAX_TIMEOUT_MILLIS) {
-            throw new VelocityException(
-                    ErrorCode.INVALID_INPUT,
-                    "timeout_ms=%d is outside 1 to %d".formatted(timeoutMillis, Limits.MAX_TIMEOUT_MILLIS));
-        }
-        return timeout.toNanos();
+    /**
+     * Refuses new calls, and fails those that are unfinished after {@code drainTimeout} or when this thread is
+     * interrupted. In a callback it returns at once, and the client closes in the background.
+     */
+    public void close(Duration drainTimeout) {
+        submitter.close(drainTimeout);
     }
 
     Submitter getSubmitter() {
@@ -323,34 +335,15 @@ public final class VelocityClient implements AutoCloseable {
         ClusterMetadata cluster = submitter.getMetadata();
         return cluster != null
                 ? cluster
-                : waitFor(() -> startCall(timeout, call -> CompletableFuture.completedFuture(call.cluster())));
-    }
-
-    private <T extends @Nullable Object> CompletableFuture<T> startCall(
-            @Nullable Duration timeout, Function<Call, CompletableFuture<T>> operation) {
-        try {
-            long deadlineNanos = System.nanoTime() + (timeout == null ? defaultTimeoutNanos : toTimeoutNanos(timeout));
-            ClusterMetadata cluster = submitter.getMetadata();
-            return cluster == null
-                    ? discoverCluster(deadlineNanos).thenCompose(operation)
-                    : operation.apply(new Call(submitter, cluster, deadlineNanos));
-        } catch (VelocityException exception) {
-            return CompletableFuture.failedFuture(exception);
-        }
-    }
-
-    private CompletableFuture<Call> discoverCluster(long deadlineNanos) {
-        Request.Decoder<Call> decoder = (answer, partition, nodeId) ->
-                new Call(submitter, Objects.requireNonNull(submitter.getMetadata()), deadlineNanos);
-        return submitter.submit(
-                new Request<>(Request.Kind.DISCOVERY, FrameType.HELLO, 0, new ByteWriter(0), deadlineNanos, decoder));
+                : waitFor(() ->
+                        calls.startCall("connect", timeout, call -> CompletableFuture.completedFuture(call.cluster())));
     }
 
     private <T extends @Nullable Object> T waitFor(Supplier<CompletableFuture<T>> call) {
-        if (submitter.isIoThread()) {
-            throw new IllegalStateException(
-                    "a blocking call in a callback would stop the client's I/O thread; use the Async method");
-        }
-        return Futures.getResult(call.get());
+        return calls.waitForCall(call, ErrorCode.INTERRUPTED);
+    }
+
+    private <T extends @Nullable Object> T waitForWrite(Supplier<CompletableFuture<T>> call) {
+        return calls.waitForCall(call, ErrorCode.OUTCOME_UNKNOWN);
     }
 }

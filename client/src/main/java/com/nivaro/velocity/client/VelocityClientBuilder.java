@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.metrics.CallObserver;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -24,6 +25,7 @@ public final class VelocityClientBuilder {
     private int maxInFlight = 65_536;
     private @Nullable ClientTls tls;
     private @Nullable Credential credential;
+    private @Nullable CallObserver observer = CallObserver.findDefault();
 
     VelocityClientBuilder() {}
 
@@ -43,7 +45,7 @@ public final class VelocityClientBuilder {
 
     /** Sets the default timeout of a call, retries included. The default is 2 s. */
     public VelocityClientBuilder timeout(Duration callTimeout) {
-        VelocityClient.toTimeoutNanos(callTimeout);
+        CallExecutor.toTimeoutNanos(callTimeout);
         timeout = callTimeout;
         return this;
     }
@@ -86,6 +88,15 @@ public final class VelocityClientBuilder {
         return this;
     }
 
+    /**
+     * Sets what is told about latency, retries and errors, as in {@code observer(new MicrometerObserver(registry))}, or
+     * null for nothing. The default is Micrometer's global registry if Micrometer is present.
+     */
+    public VelocityClientBuilder observer(@Nullable CallObserver callObserver) {
+        observer = callObserver;
+        return this;
+    }
+
     /** Returns a client that connects in the background. Its calls wait for a node until their own timeout. */
     public VelocityClient build() {
         return new VelocityClient(createOptions());
@@ -120,7 +131,8 @@ public final class VelocityClientBuilder {
         if (servers.isEmpty()) {
             throw new VelocityException(ErrorCode.INVALID_INPUT, "servers is required");
         }
-        return new ClientOptions(servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls, credential);
+        return new ClientOptions(
+                servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls, credential, observer);
     }
 
     /** Parses {@code host:port}, without resolving the host. */

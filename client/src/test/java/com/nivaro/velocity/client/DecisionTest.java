@@ -12,6 +12,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -129,7 +130,7 @@ class DecisionTest extends FakeClusterFixture {
         cluster.takeRequest(FrameType.BIND, 1)
                 .answer(writer -> writer.writeVarLong(1).writeVarLong(1));
         cluster.takeRequest(FrameType.DECIDE, 1);
-        client.close();
+        client.close(Duration.ZERO);
         assertFailure(future, ErrorCode.OUTCOME_UNKNOWN);
     }
 

@@ -84,6 +84,7 @@ final class FakeCluster implements AutoCloseable {
         return VelocityClient.builder()
                 .servers("127.0.0.1:" + getNode(2).getAddress().port())
                 .zone("b")
+                .observer(null)
                 .timeout(Duration.ofSeconds(60));
     }
 

@@ -27,12 +27,12 @@ abstract class FakeClusterFixture {
 
     @AfterEach
     void closeCluster() {
-        client.close();
+        client.close(Duration.ZERO);
         cluster.close();
     }
 
     void replaceClient(VelocityClientBuilder builder) {
-        client.close();
+        client.close(Duration.ZERO);
         client = cluster.connectClient(builder);
     }
 

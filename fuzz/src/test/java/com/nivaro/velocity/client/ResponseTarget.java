@@ -32,8 +32,8 @@ public final class ResponseTarget implements FuzzTarget {
         StreamCodec stream = cluster.getStream(STREAM);
         // A submitter without servers sends nothing, and returns each request with its decoder.
         Submitter submitter = new Submitter(
-                new ClientOptions(List.of(), null, Duration.ofSeconds(1), Thread::new, true, 10, null, null));
-        submitter.close();
+                new ClientOptions(List.of(), null, Duration.ofSeconds(1), Thread::new, true, 10, null, null, null));
+        submitter.close(Duration.ZERO);
         Call call = new Call(submitter, cluster, 0);
         Event event = Event.withId("e").with("card", "c").with("merchant", "m").with("amount", 1);
         decoders = List.of(

@@ -33,7 +33,9 @@ public enum ErrorCode {
     /** The decision reads an aggregate that was added to a live schema, and whose window is not covered yet. */
     AGGREGATE_INCOMPLETE(50, 409, true),
     /** The Java client has been closed. No node sends it. */
-    CLIENT_CLOSED(51, 503, false);
+    CLIENT_CLOSED(51, 503, false),
+    /** The thread in a blocking call of the Java client was interrupted. No node sends it. */
+    INTERRUPTED(52, 503, false);
 
     private final int wireCode;
     private final int httpStatus;
@@ -70,6 +72,11 @@ public enum ErrorCode {
     /** Returns whether a client retries within one call, because the cause normally ends within its timeout. */
     public boolean isTransient() {
         return retryable && this != AGGREGATE_INCOMPLETE;
+    }
+
+    /** Returns whether only the Java client reports this code. */
+    public boolean isClientSide() {
+        return this == CLIENT_CLOSED || this == INTERRUPTED;
     }
 
     /** Returns whether a later version of the schema may accept a request that has been refused with this code. */

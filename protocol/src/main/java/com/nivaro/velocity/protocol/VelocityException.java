@@ -1,14 +1,23 @@
 package com.nivaro.velocity.protocol;
 
-/** A request that was refused or whose outcome is unknown. It has no stack trace, so that refusals stay cheap. */
+/** A request that was refused or whose outcome is unknown. By default it has no stack trace, so that refusals stay cheap. */
 public final class VelocityException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     private final ErrorCode code;
 
     public VelocityException(ErrorCode code, String message) {
-        super(message, null, false, false);
+        this(code, message, false);
+    }
+
+    private VelocityException(ErrorCode code, String message, boolean hasStackTrace) {
+        super(message, null, hasStackTrace, hasStackTrace);
         this.code = code;
+    }
+
+    /** Returns this error with the stack trace of the current thread, for a blocking call to throw. */
+    public VelocityException copyWithStackTrace() {
+        return new VelocityException(code, String.valueOf(getMessage()), true);
     }
 
     public ErrorCode getCode() {

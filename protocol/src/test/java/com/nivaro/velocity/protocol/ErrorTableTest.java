@@ -23,7 +23,7 @@ class ErrorTableTest {
 
         assertThat(rows).hasSize(1);
         String[] cells = rows.get(0);
-        assertThat(cells[2]).contains(code == ErrorCode.CLIENT_CLOSED ? "None" : String.valueOf(code.getHttpStatus()));
+        assertThat(cells[2]).contains(code.isClientSide() ? "None" : String.valueOf(code.getHttpStatus()));
         assertThat(cells[3]).isEqualTo(code.isRetryable() ? "Yes" : "No");
     }
 }

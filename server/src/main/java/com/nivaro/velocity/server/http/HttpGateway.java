@@ -172,7 +172,7 @@ public final class HttpGateway implements AutoCloseable {
         if (serverChannel.isOpen()) {
             serverChannel.close().awaitUninterruptibly();
         }
-        client.close();
+        client.close(Duration.ZERO);
         if (!group.isShuttingDown()) {
             // An empty task per thread runs after the responses that closing the client has queued.
             group.forEach(executor -> executor.submit(() -> {}).awaitUninterruptibly());

@@ -30,7 +30,7 @@ record Problem(
 
     static final List<String> CODES = Stream.concat(
                     Stream.of(ErrorCode.values())
-                            .filter(code -> code != ErrorCode.CLIENT_CLOSED)
+                            .filter(code -> !code.isClientSide())
                             .map(ErrorCode::getExternalName),
                     Stream.of(INTERNAL_ERROR, METHOD_NOT_ALLOWED))
             .toList();

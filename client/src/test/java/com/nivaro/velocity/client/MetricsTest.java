@@ -1,0 +1,49 @@
+package com.nivaro.velocity.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.metrics.CallObserver;
+import com.nivaro.velocity.client.metrics.MicrometerObserver;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class MetricsTest extends FakeClusterFixture {
+    private final MeterRegistry registry = new SimpleMeterRegistry();
+
+    @Test
+    void usesMicrometerByDefaultIfItIsPresent() {
+        assertThat(CallObserver.findDefault()).isInstanceOf(MicrometerObserver.class);
+    }
+
+    @Test
+    void recordsLatencyRetriesAndErrors() throws Exception {
+        replaceClient(cluster.createBuilder().observer(new MicrometerObserver(registry)));
+        CompletableFuture<AppendResult> append = startAppend();
+        cluster.takeRequest(FrameType.APPEND, 1).refuse(ErrorCode.NO_QUORUM);
+        cluster.takeRequest(FrameType.APPEND, 1).answerAppend(1);
+        append.get();
+        assertFailure(client.readAsync("other", "card", "4000"), ErrorCode.UNKNOWN_STREAM);
+
+        assertThat(getTimer("append", "ok").count()).isOne();
+        assertThat(getTimer("append", "ok").totalTime(TimeUnit.NANOSECONDS)).isPositive();
+        assertThat(getTimer("read", "unknown_stream").count()).isOne();
+        assertThat(registry.get("velocity.client.retries")
+                        .tag("request", "append")
+                        .counter()
+                        .count())
+                .as("after the redirect by node 2, and after the refusal by node 1")
+                .isEqualTo(2);
+    }
+
+    private Timer getTimer(String operation, String outcome) {
+        return registry.get("velocity.client.calls")
+                .tags("operation", operation, "outcome", outcome)
+                .timer();
+    }
+}
