@@ -18,7 +18,6 @@ import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,10 +46,6 @@ final class ReplicaManager implements AutoCloseable {
             CheckpointTransfers transfers,
             BackupServer backups) {}
 
-    private interface FileTask {
-        void runTask() throws IOException;
-    }
-
     private final NodeConfig config;
     private final Schema schema;
     private final Storage storage;
@@ -58,6 +53,9 @@ final class ReplicaManager implements AutoCloseable {
     private final ExecutorService thread;
     private final Map<Integer, ShardThread> shardsByPartition = new HashMap<>();
     private final Set<Integer> deletingPartitions = new HashSet<>();
+    /** The part of {@link #deletingPartitions} of which only the files remain. */
+    private final Set<Integer> stoppedPartitions = new HashSet<>();
+
     private final AtomicBoolean isUpdateQueued = new AtomicBoolean();
     private volatile ClusterLayout layout;
 
@@ -97,7 +95,7 @@ final class ReplicaManager implements AutoCloseable {
         requestUpdate();
     }
 
-    /** Called periodically too, which retries a creation that has failed. */
+    /** Called periodically too, which retries a creation or a deletion that has failed. */
     void requestUpdate() {
         if (isUpdateQueued.compareAndSet(false, true)) {
             submitTask(() -> {
@@ -113,6 +111,7 @@ final class ReplicaManager implements AutoCloseable {
     }
 
     private void updateReplicas() {
+        stoppedPartitions.removeIf(this::tryDeleteFiles);
         ClusterLayout current = layout;
         for (int partition = 0; partition < current.getPartitionCount() && !thread.isShutdown(); partition++) {
             ShardThread actual = shardsByPartition.get(partition);
@@ -146,12 +145,23 @@ final class ReplicaManager implements AutoCloseable {
                 partition,
                 () -> submitTask(() -> {
                     storage.checkpoints.partitions().remove(partition);
-                    storage.stores.deletePartition(partition);
-                    LOGGER.info("node {} has deleted its replica of partition {}", config.nodeId(), partition);
-                    shardsByPartition.remove(partition);
-                    deletingPartitions.remove(partition);
+                    stoppedPartitions.add(partition);
                     updateReplicas();
                 }));
+    }
+
+    /** The partition cannot return to this node until its files are gone, since they would outlive their log. */
+    private boolean tryDeleteFiles(int partition) {
+        try {
+            storage.stores.deletePartition(partition);
+        } catch (IOException failure) {
+            LOGGER.warn("cannot delete the files of partition {}; retrying: {}", partition, failure.toString());
+            return false;
+        }
+        LOGGER.info("node {} has deleted its replica of partition {}", config.nodeId(), partition);
+        shardsByPartition.remove(partition);
+        deletingPartitions.remove(partition);
+        return true;
     }
 
     private RecoveredPartition openReplica(ShardThread shard, int partition, RecoveredLog log) {
@@ -167,15 +177,9 @@ final class ReplicaManager implements AutoCloseable {
         return new RecoveredPartition(partition, state, log, files);
     }
 
-    private void submitTask(FileTask task) {
+    private void submitTask(Runnable task) {
         try {
-            thread.execute(() -> {
-                try {
-                    task.runTask();
-                } catch (IOException failure) {
-                    throw new UncheckedIOException("cannot delete the files of a replica", failure);
-                }
-            });
+            thread.execute(task);
         } catch (RejectedExecutionException exception) {
             LOGGER.debug("the node is stopping; its next start continues", exception);
         }

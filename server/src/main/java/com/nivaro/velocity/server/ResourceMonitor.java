@@ -15,9 +15,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,6 +29,11 @@ final class ResourceMonitor implements NodeResources {
     private static final long MIN_DISK_RESERVE_BYTES = 32L << 20;
     private static final long MAX_DISK_RESERVE_BYTES = 2L << 30;
     private static final int DISK_RESERVE_DIVISOR = 20;
+    /** The room for a purge takes at most the reciprocal of this of the volume. */
+    private static final int PURGE_RESERVE_DIVISOR = 5;
+
+    private static final int MEMORY_RESERVE_DIVISOR = 8;
+    private static final long MIN_MEMORY_RESERVE_BYTES = 64L << 20;
     private static final long MIN_PAGE_RESERVE_BYTES = 16L << 20;
     private static final long MAX_PAGE_RESERVE_BYTES = 256L << 20;
 
@@ -37,10 +42,14 @@ final class ResourceMonitor implements NodeResources {
     private final Path stateDirectory;
     private final WriteAheadLog log;
     private final FileStore disk;
-    private final long diskReserveBytes;
+    private final long baseReserveBytes;
+    private final long maxPurgeReserveBytes;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private volatile @Nullable String shortage;
-    private volatile boolean overMemoryBudget;
+    private volatile boolean isReserveExhausted;
+    /** A purge or a compaction needs room for a copy of the largest partition. */
+    private volatile long purgeReserveBytes;
+
     private volatile long freeDiskBytes;
     private volatile long stateDiskBytes;
 
@@ -49,7 +58,8 @@ final class ResourceMonitor implements NodeResources {
         this.stateDirectory = stateDirectory;
         this.log = log;
         disk = Files.getFileStore(stateDirectory);
-        diskReserveBytes =
+        maxPurgeReserveBytes = disk.getTotalSpace() / PURGE_RESERVE_DIVISOR;
+        baseReserveBytes =
                 Math.clamp(disk.getTotalSpace() / DISK_RESERVE_DIVISOR, MIN_DISK_RESERVE_BYTES, MAX_DISK_RESERVE_BYTES);
     }
 
@@ -58,10 +68,15 @@ final class ResourceMonitor implements NodeResources {
         return shortage;
     }
 
-    /** Recovery holds the pinned entries on the heap. Over the memory budget, any checkpoint helps. */
+    @Override
+    public boolean isReserveExhausted() {
+        return isReserveExhausted;
+    }
+
+    /** Recovery holds the pinned entries on the heap. In a shortage, a checkpoint frees memory and log, and starts a purge. */
     @Override
     public long getPinnedLogLimitBytes() {
-        return overMemoryBudget
+        return shortage != null
                 ? -1
                 : Math.min(log.getSizeLimitBytes(), Runtime.getRuntime().maxMemory()) / 2;
     }
@@ -72,7 +87,7 @@ final class ResourceMonitor implements NodeResources {
         counterSources.forEach(source -> source.accept(counters));
         counters.put("state_disk_bytes", stateDiskBytes);
         counters.put("free_disk_bytes", freeDiskBytes);
-        counters.put("disk_reserve_bytes", diskReserveBytes);
+        counters.put("disk_reserve_bytes", getDiskReserveBytes());
         counters.put("native_memory_bytes", NativeMemory.getAllocatedBytes());
         counters.put("memory_budget_bytes", config.memoryBudgetBytes());
         counters.put("process_cpu_nanos", system.getProcessCpuTime());
@@ -88,18 +103,22 @@ final class ResourceMonitor implements NodeResources {
         } catch (IOException exception) {
             throw new UncheckedIOException("cannot measure the free space of " + stateDirectory, exception);
         }
-        overMemoryBudget = NativeMemory.getAllocatedBytes() > config.memoryBudgetBytes();
+        long diskReserveBytes = getDiskReserveBytes();
+        long excessMemoryBytes = NativeMemory.getAllocatedBytes() - config.memoryBudgetBytes();
+        isReserveExhausted = freeDiskBytes < diskReserveBytes - baseReserveBytes / 2
+                || excessMemoryBytes
+                        > Math.max(MIN_MEMORY_RESERVE_BYTES, config.memoryBudgetBytes() / MEMORY_RESERVE_DIVISOR);
         String current = null;
         if (freeDiskBytes < diskReserveBytes) {
             current = "node %d has less than %d MiB of free disk".formatted(config.nodeId(), diskReserveBytes >> 20);
-        } else if (overMemoryBudget) {
+        } else if (excessMemoryBytes > 0) {
             current =
                     "node %d exceeds memory_budget=%dMiB".formatted(config.nodeId(), config.memoryBudgetBytes() >> 20);
         }
-        if (!Objects.equals(current, shortage)) {
+        if ((current == null) != (shortage == null)) {
             LOGGER.warn("{}", current == null ? "accepting writes again" : "refusing writes: " + current);
-            shortage = current;
         }
+        shortage = current;
     }
 
     /** Maps memory ahead, in proportion to what is in use, so that shard threads take no page faults. */
@@ -110,6 +129,22 @@ final class ResourceMonitor implements NodeResources {
 
     void measureStateDirectory() {
         stateDiskBytes = measureBytes(stateDirectory.toFile());
+        purgeReserveBytes = Math.min(
+                maxPurgeReserveBytes,
+                listFiles(stateDirectory.toFile(), "partition-\\d+")
+                        .flatMap(partition -> listFiles(partition, "store-\\d+"))
+                        .mapToLong(ResourceMonitor::measureBytes)
+                        .max()
+                        .orElse(0));
+    }
+
+    private long getDiskReserveBytes() {
+        return baseReserveBytes + purgeReserveBytes;
+    }
+
+    private static Stream<File> listFiles(File directory, String nameRegex) {
+        return Stream.ofNullable(directory.listFiles((_, name) -> name.matches(nameRegex)))
+                .flatMap(Arrays::stream);
     }
 
     /** Uses {@link File}, which counts a concurrently deleted file as empty instead of throwing. */

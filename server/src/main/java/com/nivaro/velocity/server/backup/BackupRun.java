@@ -16,7 +16,7 @@ import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
-import com.nivaro.velocity.storage.file.DiskFullException;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -87,7 +87,8 @@ public final class BackupRun {
                 try {
                     return new Result(BackupSummary.fromCatalog(attemptBackup()), copiedBytes);
                 } catch (IOException | VelocityException failure) {
-                    if (failure instanceof IOException cause && DiskFullException.isDiskFull(cause)) {
+                    if (failure instanceof IOException
+                            && IoErrorKind.classifyFailure(failure) == IoErrorKind.NO_SPACE) {
                         throw new IOException(
                                 "%s is full; free space, for example with `velocity backup prune`, and repeat the command"
                                         .formatted(target.root()),

@@ -80,7 +80,7 @@ public final class DataDirectory implements AutoCloseable {
         List<Path> invalidFiles = new ArrayList<>();
         for (String name : IDENTITY_FILE_NAMES) {
             Path file = path.resolve(name);
-            NodeIdentity stored = Files.exists(file) ? NodeIdentity.decode(Files.readAllBytes(file)) : null;
+            NodeIdentity stored = NodeIdentity.decode(ChecksummedFile.readFile(file));
             if (stored == null) {
                 invalidFiles.add(file);
                 continue;

@@ -61,6 +61,9 @@ final class CommandQueue {
                 }
             } catch (VelocityException exception) {
                 refusal = exception;
+            } catch (RuntimeException failure) {
+                // The evaluation has changed nothing, so a command that it cannot handle must not end the node.
+                refusal = new VelocityException(ErrorCode.INVALID_INPUT, "cannot evaluate the command: " + failure);
             }
         }
     }

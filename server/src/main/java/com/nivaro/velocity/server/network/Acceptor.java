@@ -128,6 +128,12 @@ public final class Acceptor implements AutoCloseable {
             }
         }
 
+        /** A handshake touches no replica, and anyone who reaches the port can start one. */
+        @Override
+        void onDefect(RuntimeException failure) {
+            onMalformedInput(new MalformedDataException("cannot handle HELLO: " + failure));
+        }
+
         @Override
         public void onMalformedInput(MalformedDataException exception) {
             refuseConnection(

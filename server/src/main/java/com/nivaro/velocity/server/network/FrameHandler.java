@@ -72,9 +72,16 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         } catch (MalformedDataException exception) {
             stopReceiving();
             onMalformedInput(exception);
-        } catch (RuntimeException | Error failure) {
+        } catch (RuntimeException failure) {
+            onDefect(failure);
+        } catch (Error failure) {
             FatalErrors.haltProcess(Thread.currentThread(), failure);
         }
+    }
+
+    /** The frame may have changed a replica in part, so by default the node halts. */
+    void onDefect(RuntimeException failure) {
+        FatalErrors.haltProcess(Thread.currentThread(), failure);
     }
 
     @Override

@@ -9,6 +9,9 @@ public interface NodeResources {
     @Nullable
     String getShortage();
 
+    /** Returns whether a shortage has used up the part of the reserve that is for deltas. */
+    boolean isReserveExhausted();
+
     /** Returns how much of the write-ahead log a shard may pin before it must checkpoint. */
     long getPinnedLogLimitBytes();
 

@@ -7,21 +7,21 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.ClusterSecret;
 import com.nivaro.velocity.server.config.SecurityConfig;
-import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.server.threads.PeriodicTask;
 import java.io.IOException;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Authenticates and authorizes the callers of both protocols, and audits the result. Thread-safe; never blocks. */
 public final class NodeSecurity implements AutoCloseable {
-    private static final long TASK_INTERVAL_MILLIS = 250;
+    private static final Duration TASK_INTERVAL = Duration.ofMillis(250);
 
     private final AuditLog audit;
     private final @Nullable ClusterSecret clusterSecret;
@@ -142,7 +142,6 @@ public final class NodeSecurity implements AutoCloseable {
     }
 
     private void repeatTask(Runnable task) {
-        scheduler.scheduleWithFixedDelay(
-                () -> FatalErrors.runOrHalt(task), 0, TASK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        PeriodicTask.scheduleTask(scheduler, task, Duration.ZERO, TASK_INTERVAL);
     }
 }

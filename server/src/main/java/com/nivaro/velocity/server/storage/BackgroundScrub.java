@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.server.config.NodeConfig;
-import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.server.threads.PeriodicTask;
 import com.nivaro.velocity.storage.checkpoint.StoreScrubber;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,11 +36,11 @@ public final class BackgroundScrub implements AutoCloseable {
         this.partitions = partitions;
         long intervalMillis = config.scrubIntervalMillis();
         if (intervalMillis > 0) {
-            var _ = threads.scheduleWithFixedDelay(
-                    () -> FatalErrors.runOrHalt(this::scrubReplicas),
-                    Math.min(intervalMillis, MAX_FIRST_DELAY.toMillis()),
-                    intervalMillis,
-                    TimeUnit.MILLISECONDS);
+            PeriodicTask.scheduleTask(
+                    threads,
+                    this::scrubReplicas,
+                    Duration.ofMillis(Math.min(intervalMillis, MAX_FIRST_DELAY.toMillis())),
+                    Duration.ofMillis(intervalMillis));
         }
     }
 

@@ -4,7 +4,7 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Stops the process after a defect or a storage failure. Continuing could give a wrong answer; a restart cannot. */
+/** Stops the process after a broken invariant or a failed log write. Continuing could give a wrong answer; a restart cannot. */
 public final class FatalErrors {
     /** {@code EX_SOFTWARE} of sysexits.h. */
     private static final int EXIT_CODE = 70;

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -21,17 +22,20 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Status;
 
-/** One RocksDB database that is filled only by ingesting sorted files. Thread-safe, except for {@link #close}. */
+/** One RocksDB database that is filled only by ingesting sorted files. Thread-safe, except for {@link #reopenDatabase} and {@link #close}. */
 public final class RecordDatabase implements AutoCloseable {
     public static final String DIRECTORY_NAME = "records";
 
     /** Every file stores its checkpoint's sequence under this key, which reveals a lost ingestion. */
     static final byte[] SEQUENCE_KEY = {};
 
-    private final RocksDB database;
+    private final Path directory;
     private final Options options;
+    private @Nullable RocksDB database;
+    private boolean needsReopening;
 
-    private RecordDatabase(RocksDB database, Options options) {
+    private RecordDatabase(Path directory, RocksDB database, Options options) {
+        this.directory = directory;
         this.database = database;
         this.options = options;
     }
@@ -46,7 +50,7 @@ public final class RecordDatabase implements AutoCloseable {
         }
         Options options = new Options(sharedOptions).setCreateIfMissing(startEmpty);
         try {
-            return new RecordDatabase(RocksDB.open(options, directory.toString()), options);
+            return new RecordDatabase(directory, RocksDB.open(options, directory.toString()), options);
         } catch (RocksDBException cause) {
             options.close();
             throw translateFailure(cause);
@@ -61,7 +65,9 @@ public final class RecordDatabase implements AutoCloseable {
         RocksLibrary.loadLibrary();
         try (var options = new Options();
                 var copy = new RecordDatabase(
-                        RocksDB.openReadOnly(options.setMaxFileOpeningThreads(1), directory.toString()), options)) {
+                        directory,
+                        RocksDB.openReadOnly(options.setMaxFileOpeningThreads(1), directory.toString()),
+                        options)) {
             return copy.readSequence();
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
@@ -80,6 +86,8 @@ public final class RecordDatabase implements AutoCloseable {
             }
         } catch (NoSuchFileException cause) {
             throw new DamagedStoreException(path + " is missing", cause);
+        } catch (IOException failure) {
+            throw IoErrorKind.translateFailure(path, failure);
         }
     }
 
@@ -90,9 +98,33 @@ public final class RecordDatabase implements AutoCloseable {
     /** Moves the file into the database, atomically and durably. */
     void ingestFile(Path path) throws IOException {
         try (var ingestOptions = new IngestExternalFileOptions()) {
-            database.ingestExternalFile(
-                    List.of(path.toString()), ingestOptions.setMoveFiles(true).setWriteGlobalSeqno(false));
+            getDatabase()
+                    .ingestExternalFile(
+                            List.of(path.toString()),
+                            ingestOptions.setMoveFiles(true).setWriteGlobalSeqno(false));
         } catch (RocksDBException cause) {
+            needsReopening = true;
+            throw translateFailure(cause);
+        }
+    }
+
+    /** After a failed write, also one of a compaction, RocksDB refuses all later ones until it is opened again. */
+    boolean needsReopening() {
+        return needsReopening;
+    }
+
+    /** If this fails, the database is left open for lookups where possible, which takes no write. */
+    void reopenDatabase() throws IOException {
+        closeDatabase();
+        try {
+            database = RocksDB.open(options.setCreateIfMissing(false), directory.toString());
+            needsReopening = false;
+        } catch (RocksDBException cause) {
+            try {
+                database = RocksDB.openReadOnly(options, directory.toString());
+            } catch (RocksDBException readFailure) {
+                cause.addSuppressed(readFailure);
+            }
             throw translateFailure(cause);
         }
     }
@@ -100,7 +132,7 @@ public final class RecordDatabase implements AutoCloseable {
     /** Returns the sequence of the last ingested file, or 0. */
     long readSequence() throws IOException {
         try {
-            byte[] value = database.get(SEQUENCE_KEY);
+            byte[] value = getDatabase().get(SEQUENCE_KEY);
             return value == null ? 0 : LittleEndian.getLong(value, 0);
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
@@ -110,14 +142,14 @@ public final class RecordDatabase implements AutoCloseable {
     /** RocksDB's Java multiGet is avoided because it reports a failed read as an absent key. */
     byte @Nullable [] readRecord(byte[] key) throws IOException {
         try {
-            return database.get(key);
+            return getDatabase().get(key);
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
         }
     }
 
     void scanRecords(RecordScan scan) throws IOException {
-        try (RocksIterator records = database.newIterator()) {
+        try (RocksIterator records = getDatabase().newIterator()) {
             records.seek(scan.getStartKey());
             while (records.isValid() && scan.visitRecord(records.key(), records.value())) {
                 records.next();
@@ -131,7 +163,7 @@ public final class RecordDatabase implements AutoCloseable {
 
     /** Creates {@code directory} as a consistent copy of the database, made of hard links. */
     void linkFiles(Path directory) throws IOException {
-        try (Checkpoint checkpoint = Checkpoint.create(database)) {
+        try (Checkpoint checkpoint = Checkpoint.create(getDatabase())) {
             checkpoint.createCheckpoint(directory.toString());
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
@@ -141,7 +173,7 @@ public final class RecordDatabase implements AutoCloseable {
     /** Reads every file in full. */
     void verifyChecksums() throws IOException {
         try {
-            database.verifyChecksum();
+            getDatabase().verifyChecksum();
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
         }
@@ -149,15 +181,30 @@ public final class RecordDatabase implements AutoCloseable {
 
     @Override
     public void close() {
-        database.close();
+        closeDatabase();
         options.close();
+    }
+
+    private void closeDatabase() {
+        if (database != null) {
+            database.close();
+            database = null;
+        }
+    }
+
+    private RocksDB getDatabase() throws IOException {
+        if (database == null) {
+            throw new IOException(directory + " could not be opened again after a failed write");
+        }
+        return database;
     }
 
     static IOException translateFailure(RocksDBException cause) {
         Status status = cause.getStatus();
         String message = "record store: " + cause.getMessage();
         boolean isDamage = (status != null && status.getCode() == Status.Code.Corruption)
-                || message.contains("No such file or directory");
+                || message.contains("No such file or directory")
+                || IoErrorKind.classifyFailure(cause).isDamage();
         return isDamage ? new DamagedStoreException(message, cause) : new IOException(message, cause);
     }
 }

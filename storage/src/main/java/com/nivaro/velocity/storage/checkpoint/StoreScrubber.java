@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -55,10 +56,7 @@ public final class StoreScrubber {
                 }
             }
         } catch (IOException failure) {
-            // Java and RocksDB expose EIO only as the C library's message.
-            throw String.valueOf(failure.getMessage()).contains("Input/output error")
-                    ? new DamagedStoreException(directory + " has an unreadable file", failure)
-                    : failure;
+            throw IoErrorKind.translateFailure(directory, failure);
         } finally {
             store.discardSnapshot(directory);
         }

@@ -32,6 +32,8 @@ public final class ChunkFile {
             }
             writeChunk(output, END_LENGTH, new byte[0], checksum);
             output.finishFile();
+        } catch (IOException failure) {
+            throw IoErrorKind.translateFailure(path, failure);
         }
     }
 
@@ -60,6 +62,8 @@ public final class ChunkFile {
             }
         } catch (NoSuchFileException | EOFException cause) {
             throw new DamagedStoreException(path + " is missing or truncated", cause);
+        } catch (IOException failure) {
+            throw IoErrorKind.translateFailure(path, failure);
         }
     }
 

@@ -22,7 +22,7 @@ public final class FileShrinker {
                 return byteCount;
             } catch (IOException failure) {
                 // Truncation needs free space on a copy-on-write file system.
-                if (!DiskFullException.isDiskFull(failure)) {
+                if (IoErrorKind.classifyFailure(failure) != IoErrorKind.NO_SPACE) {
                     throw failure;
                 }
             }

@@ -45,6 +45,7 @@ final class SegmentManager {
     private volatile boolean diskFull;
     private volatile boolean closing;
     private boolean preparationFailing;
+    private boolean maintenanceFailing;
 
     SegmentManager(WalOptions options, SegmentPool pool, List<Segment> segments, Collection<PartitionIndex> indexes)
             throws IOException {
@@ -113,7 +114,21 @@ final class SegmentManager {
         return sizeLimitBytes;
     }
 
-    void maintainSegments() throws IOException {
+    /** No write depends on this work, so after a failure the next call tries again. */
+    void maintainSegments() {
+        try {
+            recycleAndPrepareSegments();
+            maintenanceFailing = false;
+        } catch (IOException failure) {
+            if (!maintenanceFailing) {
+                LOGGER.warn(
+                        "cannot maintain the segments in {}; retrying: {}", options.directory(), failure.toString());
+            }
+            maintenanceFailing = true;
+        }
+    }
+
+    private void recycleAndPrepareSegments() throws IOException {
         long usableBytes = fileStore.getUsableSpace();
         diskFull = usableBytes < MIN_GROWTH_SPACE_BYTES;
         sizeLimitBytes = Math.min(options.sizeLimitBytes(), (usableBytes + getDiskBytes()) / DISK_SHARE_DIVISOR);
@@ -162,8 +177,8 @@ final class SegmentManager {
                 break;
             }
             indexes.forEach(index -> index.dropSegmentsBefore(segment.number() + 1));
-            liveSegments.remove(segment.number());
             pool.recycleSegment(segment);
+            liveSegments.remove(segment.number());
             liveBytes -= segment.sizeBytes();
         }
     }

@@ -4,6 +4,7 @@ import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveredLog.Condition;
 import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -70,6 +71,12 @@ final class WalRecovery {
                 expectedOffset = offset;
             }
             channel.force(false);
+        } catch (IOException failure) {
+            if (!IoErrorKind.classifyFailure(failure).isDamage()) {
+                throw failure;
+            }
+            LOGGER.warn("cannot open or sync {}: {}", segment.path(), failure.toString());
+            damagedAfterPreamble = true;
         }
         return expectedOffset > 0;
     }
