@@ -8,6 +8,7 @@ import com.nivaro.velocity.cli.admin.RebalanceCommand;
 import com.nivaro.velocity.cli.admin.RestoreCommand;
 import com.nivaro.velocity.cli.admin.SchemaCommand;
 import com.nivaro.velocity.cli.admin.StatusCommand;
+import com.nivaro.velocity.cli.admin.UpgradeCommand;
 import com.nivaro.velocity.cli.common.StandardOutput;
 import com.nivaro.velocity.cli.data.AppendCommand;
 import com.nivaro.velocity.cli.data.ConnectCommand;
@@ -60,6 +61,7 @@ import picocli.CommandLine.ScopeType;
             RestoreCommand.class,
             NodeCommand.class,
             RebalanceCommand.class,
+            UpgradeCommand.class,
             CredentialCommand.class,
             LoadCommand.class,
             BenchmarkCommand.class,

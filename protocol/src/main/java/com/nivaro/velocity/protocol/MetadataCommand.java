@@ -25,6 +25,7 @@ public sealed interface MetadataCommand {
                         reader.hasRemaining()
                                 ? Set.copyOf(reader.readList(input -> input.readEnum(SchemaRisk.class)))
                                 : Set.of());
+            case FinalizeUpgrade.CODE -> new FinalizeUpgrade(reader.readVarInt());
             case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
             default -> throw new MalformedDataException("unknown metadata command %d".formatted(code));
         };
@@ -82,6 +83,16 @@ public sealed interface MetadataCommand {
         public String toString() {
             return "ApplySchema[baseVersion=%d, backfills=%b, allowedRisks=%s]"
                     .formatted(baseVersion, source.backfills(), allowedRisks);
+        }
+    }
+
+    /** Takes the next step towards feature level {@code level}. The sender repeats it until that level is active. */
+    record FinalizeUpgrade(int level) implements MetadataCommand {
+        private static final int CODE = 30;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(CODE).writeVarLong(level);
         }
     }
 

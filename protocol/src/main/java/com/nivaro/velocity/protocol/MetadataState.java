@@ -3,20 +3,23 @@ package com.nivaro.velocity.protocol;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Everything that the metadata group has agreed on. Immutable.
+ * Everything that the metadata group has agreed on. Immutable. The encoding must end its buffer: that of release 0.1.0
+ * lacks the last members, and a later feature level may append others.
  *
  * @param version rises with every committed change; the {@code with} methods keep it
  * @param founderChecksum distinguishes this creation of the cluster from any other with the same configuration
  * @param plan the moves that remain after those that {@code layout} shows in progress
  * @param removedNodeIds never used again, so that a removed node cannot return with its old data
  * @param schemas every version of the schema, oldest first
- * @param lastBackup null before the first backup; it is then absent from the encoding, which must end its buffer
+ * @param lastBackup null before the first backup
  */
 public record MetadataState(
         long version,
@@ -25,6 +28,7 @@ public record MetadataState(
         List<PlannedMove> plan,
         List<Integer> removedNodeIds,
         List<SchemaSource> schemas,
+        FeatureLevels featureLevels,
         @Nullable LastBackup lastBackup) {
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
         int founderChecksum = layout.getNodes().stream()
@@ -32,7 +36,14 @@ public record MetadataState(
                 .collect(Collectors.joining(","))
                 .hashCode();
         return new MetadataState(
-                1, founderChecksum, layout, List.of(), List.of(), List.of(new SchemaSource(schemaText, false)), null);
+                1,
+                founderChecksum,
+                layout,
+                List.of(),
+                List.of(),
+                List.of(new SchemaSource(schemaText, false)),
+                FeatureLevels.createFinalized(FeatureRange.CURRENT_BUILD.maxLevel()),
+                null);
     }
 
     public static MetadataState read(ByteReader reader) {
@@ -43,7 +54,8 @@ public record MetadataState(
                 reader.readList(PlannedMove::read),
                 reader.readList(ByteReader::readVarInt),
                 readSchemas(reader),
-                reader.hasRemaining() ? LastBackup.read(reader) : null);
+                reader.hasRemaining() ? FeatureLevels.read(reader) : FeatureLevels.FIRST,
+                reader.hasRemaining() && reader.readBoolean() ? LastBackup.read(reader) : null);
         if (state.schemas.isEmpty()) {
             throw new MalformedDataException("the metadata has no schema");
         }
@@ -63,6 +75,8 @@ public record MetadataState(
                 .writeList(removedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId))
                 .writeList(schemas, (source, out) -> source.withoutCompiled().write(out));
         schemas.forEach(source -> writer.writeSizedBytes(source.compiled()));
+        featureLevels.write(writer);
+        writer.writeBoolean(lastBackup != null);
         if (lastBackup != null) {
             lastBackup.write(writer);
         }
@@ -88,28 +102,49 @@ public record MetadataState(
     }
 
     public MetadataState withVersion(long newVersion) {
-        return new MetadataState(newVersion, founderChecksum, layout, plan, removedNodeIds, schemas, lastBackup);
+        return new MetadataState(
+                newVersion, founderChecksum, layout, plan, removedNodeIds, schemas, featureLevels, lastBackup);
     }
 
     public MetadataState withFounderChecksum(int checksum) {
-        return new MetadataState(version, checksum, layout, plan, removedNodeIds, schemas, lastBackup);
+        return new MetadataState(version, checksum, layout, plan, removedNodeIds, schemas, featureLevels, lastBackup);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
         return new MetadataState(
-                version, founderChecksum, newLayout, List.copyOf(newPlan), removedNodeIds, schemas, lastBackup);
+                version,
+                founderChecksum,
+                newLayout,
+                List.copyOf(newPlan),
+                removedNodeIds,
+                schemas,
+                featureLevels,
+                lastBackup);
     }
 
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
-        return new MetadataState(version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemas, lastBackup);
+        return new MetadataState(
+                version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemas, featureLevels, lastBackup);
     }
 
     public MetadataState withSchemas(List<SchemaSource> newSchemas) {
         return new MetadataState(
-                version, founderChecksum, layout, plan, removedNodeIds, List.copyOf(newSchemas), lastBackup);
+                version,
+                founderChecksum,
+                layout,
+                plan,
+                removedNodeIds,
+                List.copyOf(newSchemas),
+                featureLevels,
+                lastBackup);
+    }
+
+    public MetadataState withFeatureLevels(FeatureLevels levels) {
+        return new MetadataState(version, founderChecksum, layout, plan, removedNodeIds, schemas, levels, lastBackup);
     }
 
     public MetadataState withLastBackup(LastBackup backup) {
-        return new MetadataState(version, founderChecksum, layout, plan, removedNodeIds, schemas, backup);
+        return new MetadataState(
+                version, founderChecksum, layout, plan, removedNodeIds, schemas, featureLevels, backup);
     }
 }

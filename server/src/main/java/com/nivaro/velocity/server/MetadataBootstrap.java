@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -72,6 +73,7 @@ final class MetadataBootstrap {
         MetadataSnapshot stored = new MetadataFile(disk.directory().getMetadataFile()).readSnapshot();
         if (stored != null) {
             requireMembership(stored.state());
+            requireSupportedLevels(stored.state());
             disk.finishFounding();
             return stored;
         }
@@ -118,6 +120,7 @@ final class MetadataBootstrap {
             return true;
         }
         if (proposal != null) {
+            requireSupportedLevels(proposal);
             emptyNode.adoptState(proposal);
             LOGGER.info(
                     "node {} starts the restored cluster as {}",
@@ -152,6 +155,7 @@ final class MetadataBootstrap {
         }
         MetadataState newest = Collections.max(states, Comparator.comparingLong(MetadataState::version));
         requireMembership(newest);
+        requireSupportedLevels(newest);
         emptyNode.adoptState(newest);
         return true;
     }
@@ -160,6 +164,13 @@ final class MetadataBootstrap {
         if (!reasons.equals(loggedReasons)) {
             loggedReasons = reasons;
             LOGGER.warn("{}. The other nodes: {}", emptyNode.describeProblem(), reasons);
+        }
+    }
+
+    private void requireSupportedLevels(MetadataState state) {
+        FeatureRange supported = config.environment().supportedLevels();
+        if (!supported.supportsLevels(state.featureLevels())) {
+            throw new ConfigException(supported.describeMismatch(config.nodeId(), state.featureLevels()));
         }
     }
 

@@ -101,7 +101,12 @@ public final class Node implements AutoCloseable {
      * @throws IOException if a file or a port is unusable
      */
     public static Node start(Path configFile) throws IOException {
-        Node node = new Node(NodeConfig.load(configFile));
+        return start(NodeConfig.load(configFile));
+    }
+
+    /** As {@link #start(Path)}, with settings that are already loaded. */
+    public static Node start(NodeConfig config) throws IOException {
+        Node node = new Node(config);
         try {
             node.openResources();
         } catch (IOException | RuntimeException failure) {

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeEnvironment;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.creation.FounderDisk;
 import com.nivaro.velocity.storage.wal.MarkerFile;
@@ -15,6 +17,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +49,8 @@ public final class InProcessCluster implements AutoCloseable {
     private final UUID clusterId;
     private final List<Integer> ports = findFreePorts(2 * MAX_NODE_ID);
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+    private final Map<Integer, FeatureRange> supportedLevels = new ConcurrentHashMap<>();
+    private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
     private final Set<Integer> foundedNodeIds = ConcurrentHashMap.newKeySet();
 
     /** Writes the configuration files, but starts no node. {@code extraSettings} is appended to each file. */
@@ -126,6 +131,25 @@ public final class InProcessCluster implements AutoCloseable {
         return node;
     }
 
+    /** Takes effect at the node's next start. */
+    public void setClockOffset(int nodeId, Duration offset) {
+        clockOffsets.put(nodeId, offset);
+    }
+
+    /** Takes effect at the node's next start, as the installation of another release does. */
+    public void setSupportedLevels(int nodeId, FeatureRange levels) {
+        supportedLevels.put(nodeId, levels);
+    }
+
+    public NodeConfig loadConfig(int nodeId) {
+        return NodeConfig.load(
+                getConfigFile(nodeId),
+                new NodeEnvironment(
+                        supportedLevels.getOrDefault(nodeId, FeatureRange.CURRENT_BUILD),
+                        InstantSource.offset(
+                                InstantSource.system(), clockOffsets.getOrDefault(nodeId, Duration.ZERO))));
+    }
+
     /** Makes the nodes wait for {@code velocity cluster init} when they first start. */
     public void disableFounding() {
         foundedNodeIds.addAll(NODE_IDS);
@@ -136,7 +160,7 @@ public final class InProcessCluster implements AutoCloseable {
         if (!NODE_IDS.contains(nodeId) || !foundedNodeIds.add(nodeId)) {
             return;
         }
-        NodeConfig config = NodeConfig.load(getConfigFile(nodeId));
+        NodeConfig config = loadConfig(nodeId);
         if (!Files.exists(config.dataDirectory().resolve("identity"))) {
             try (DataDirectory data = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
                 FounderDisk disk = new FounderDisk(config, data);
@@ -148,7 +172,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     public void startNode(int nodeId) throws IOException {
         foundNode(nodeId);
-        nodes.put(nodeId, Node.start(getConfigFile(nodeId)));
+        nodes.put(nodeId, Node.start(loadConfig(nodeId)));
     }
 
     /** Starts the nodes that are not running, and waits until all serve. */
@@ -162,7 +186,10 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public void stopNode(int nodeId) {
-        nodes.remove(nodeId).close();
+        Node node = nodes.remove(nodeId);
+        if (node != null) {
+            node.close();
+        }
     }
 
     public void stopAllNodes() {

@@ -28,7 +28,7 @@ class RetentionHorizonTest {
 
     @BeforeEach
     void startCluster(@TempDir Path directory) throws IOException {
-        cluster = new InProcessCluster(directory, "clock_offset: 0ms\n");
+        cluster = new InProcessCluster(directory, "");
         Path schema = directory.resolve("schema.yaml");
         Files.writeString(
                 schema, Files.readString(schema).replace("primary_key: card", "retention: 30d\n    primary_key: card"));
@@ -46,12 +46,12 @@ class RetentionHorizonTest {
         try (VelocityClient client = cluster.connectClient()) {
             client.append(STREAM, first);
         }
-        restartWithClockOffset("8760h");
+        restartWithClockOffset(Duration.ofDays(365));
         try (VelocityClient client = cluster.connectClient()) {
             assertThat(client.append(STREAM, first).isDuplicate()).isTrue();
             client.checkpoint();
         }
-        restartWithClockOffset("0ms");
+        restartWithClockOffset(Duration.ZERO);
         try (VelocityClient client = cluster.connectClient()) {
             AppendResult second = client.append(STREAM, createEvent("second", System.currentTimeMillis()));
 
@@ -82,11 +82,10 @@ class RetentionHorizonTest {
         }
     }
 
-    private void restartWithClockOffset(String offset) throws IOException {
+    private void restartWithClockOffset(Duration offset) throws IOException {
         cluster.stopAllNodes();
         for (int nodeId : InProcessCluster.NODE_IDS) {
-            Path file = cluster.getConfigFile(nodeId);
-            Files.writeString(file, Files.readString(file).replaceAll("clock_offset: .*", "clock_offset: " + offset));
+            cluster.setClockOffset(nodeId, offset);
         }
         cluster.startAllNodes();
     }

@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,10 @@ public interface ShardHost {
     default void onSchemaChanged(Schema schema) {}
 
     void addCounters(Map<String, Long> counters);
+
+    default FeatureGate getFeatureGate() {
+        return FeatureGate.FIRST_LEVEL;
+    }
 
     default ShardObserver getObserver() {
         return ShardObserver.NONE;

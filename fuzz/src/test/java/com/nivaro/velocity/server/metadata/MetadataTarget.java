@@ -12,6 +12,8 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.log.LogPoint;
 import java.util.List;
 
@@ -25,8 +27,10 @@ public final class MetadataTarget implements FuzzTarget {
         ByteWriter steps = new ByteWriter().writeBoolean(false);
         new MetadataCommand.Rebalance(List.of(node), List.of(1)).write(steps.writeByte(NodeAddress.NO_NODE));
         for (int nodeId = 1; nodeId <= node.id(); nodeId++) {
-            new NodeReport(2, List.of(new ReplicaReport(0, 4, 1000))).write(steps.writeByte(nodeId));
+            new NodeReport(2, List.of(new ReplicaReport(0, 4, 1000)), new FeatureRange(1, 2), FeatureLevels.FIRST)
+                    .write(steps.writeByte(nodeId));
         }
+        new MetadataCommand.FinalizeUpgrade(2).write(steps.writeByte(NodeAddress.NO_NODE));
         new MetadataCommand.RemoveNodes(List.of(1)).write(steps.writeByte(NodeAddress.NO_NODE));
         ByteWriter snapshot = new ByteWriter().writeBoolean(true);
         new MetadataSnapshot(LogPoint.EMPTY, INITIAL_STATE).write(snapshot);

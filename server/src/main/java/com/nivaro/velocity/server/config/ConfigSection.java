@@ -15,7 +15,7 @@ final class ConfigSection {
     private static final Pattern ADDRESS = Pattern.compile("(?:\\[(.+)]|([^:\\s]+)):([0-9]{1,5})");
     private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
     private static final Pattern SIZE = Pattern.compile("([1-9][0-9]{0,5})(MiB|GiB|TiB)");
-    private static final Pattern DURATION = Pattern.compile("([-+]?[0-9]{1,9})(ms|s|m|h|d)");
+    private static final Pattern DURATION = Pattern.compile("([0-9]{1,9})(ms|s|m|h|d)");
     private static final Map<String, Long> UNIT_FACTORS = Map.of(
             "MiB",
             1L << 20,
@@ -97,7 +97,7 @@ final class ConfigSection {
     }
 
     long getDurationMillis(String key) {
-        return parseQuantity(matchValue(key, DURATION, "a duration such as 500ms or -24h"));
+        return parseQuantity(matchValue(key, DURATION, "a duration such as 500ms or 24h"));
     }
 
     /** Returns an address whose host name is not resolved. */

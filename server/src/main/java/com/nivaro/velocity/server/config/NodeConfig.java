@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.storage.wal.WalOptions;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
@@ -41,7 +42,7 @@ public record NodeConfig(
         long walSizeLimitBytes,
         long scrubIntervalMillis,
         long shutdownDelayMillis,
-        long clockOffsetMillis) {
+        NodeEnvironment environment) {
     private static final int MAX_SHARD_COUNT = 256;
     private static final int MAX_DEFAULT_SHARD_COUNT = 16;
 
@@ -71,11 +72,14 @@ public record NodeConfig(
             "memory_budget",
             "wal_size_limit",
             "scrub_interval",
-            "shutdown_delay",
-            "clock_offset");
+            "shutdown_delay");
 
     /** Reads {@code file} and the schema file that it names. Every exception names the file and the cause. */
     public static NodeConfig load(Path file) {
+        return load(file, NodeEnvironment.SYSTEM);
+    }
+
+    public static NodeConfig load(Path file, NodeEnvironment environment) {
         ConfigSection root = new ConfigSection(file.toString(), parseYaml(readText(file), file.toString()), KEYS);
         ClusterLayout layout = parseLayout(root);
         int nodeId = root.getInt("node_id", 1, Integer.MAX_VALUE);
@@ -117,12 +121,15 @@ public record NodeConfig(
                 root.hasKey("shutdown_delay")
                         ? root.getDurationMillis("shutdown_delay")
                         : DEFAULT_SHUTDOWN_DELAY_MILLIS,
-                root.hasKey("clock_offset") ? root.getDurationMillis("clock_offset") : 0);
+                environment);
     }
 
-    /** Returns the metadata of a new cluster. */
+    /** Returns the metadata of a new cluster, which has the highest feature level of this build. */
     public MetadataState createInitialMetadata() {
-        return MetadataState.createInitial(layout, schemaText).withSchemas(List.of(schema.getSource()));
+        return MetadataState.createInitial(layout, schemaText)
+                .withSchemas(List.of(schema.getSource()))
+                .withFeatureLevels(FeatureLevels.createFinalized(
+                        environment.supportedLevels().maxLevel()));
     }
 
     /** Returns the partitions that a new cluster puts on this node. */

@@ -24,6 +24,8 @@ final class MetadataCommands {
             MetadataState state, MetadataCommand command, Observations observations, Supplier<SchemaCommands> schemas) {
         return switch (command) {
             case MetadataCommand.Rebalance rebalance -> rebalanceNodes(state, rebalance, observations);
+            case MetadataCommand.FinalizeUpgrade upgrade ->
+                UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations);
             case MetadataCommand.RecordBackup record -> state.withLastBackup(record.backup());
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
             case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.metadata;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.util.List;
@@ -32,6 +33,8 @@ public interface MetadataHost {
     void deleteLog(Runnable callback);
 
     List<ReplicaReport> getReplicaReports();
+
+    FeatureRange getSupportedLevels();
 
     /** Any thread may call it. */
     SchemaCommands getSchemaCommands();

@@ -131,7 +131,11 @@ public final class MetadataService {
         if (replica != null) {
             reports.add(new ReplicaReport(METADATA_PARTITION, replica.raft.getCompletedTargetVersion(), 0));
         }
-        return new NodeReport(shardCount, reports);
+        return new NodeReport(
+                shardCount,
+                reports,
+                host.getSupportedLevels(),
+                durableSnapshot.state().featureLevels());
     }
 
     private void sendReport(int toNodeId, NodeReport report) {
@@ -159,6 +163,11 @@ public final class MetadataService {
         }
         if (candidate.version() <= state.version()) {
             return;
+        }
+        if (!host.getSupportedLevels().supportsLevels(candidate.featureLevels())) {
+            // The node was rolled back during a finalization, which cannot complete until it stores this state.
+            throw new MalformedDataException(
+                    host.getSupportedLevels().describeMismatch(nodeId, candidate.featureLevels()));
         }
         state = candidate;
         if (replica != null && replica.raft.isOwner()) {

@@ -5,20 +5,33 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.List;
 
-/** What every node sends to the replicas of the metadata group, several times per second. */
-record NodeReport(int shardCount, List<ReplicaReport> replicas) {
+/**
+ * What every node sends to the replicas of the metadata group, several times per second.
+ *
+ * @param storedLevels the feature levels in the node's durable copy of the metadata
+ */
+record NodeReport(
+        int shardCount, List<ReplicaReport> replicas, FeatureRange supportedLevels, FeatureLevels storedLevels) {
     static NodeReport read(ByteReader reader) {
         int shardCount = reader.readVarInt();
         if (shardCount < 1 || shardCount > Limits.MAX_PARTITION_COUNT) {
             throw new MalformedDataException(
                     "shard_count=%d is outside 1 to %d".formatted(shardCount, Limits.MAX_PARTITION_COUNT));
         }
-        return new NodeReport(shardCount, reader.readList(ReplicaReport::read));
+        return new NodeReport(
+                shardCount,
+                reader.readList(ReplicaReport::read),
+                FeatureRange.read(reader),
+                FeatureLevels.read(reader));
     }
 
     void write(ByteWriter writer) {
         writer.writeVarLong(shardCount).writeList(replicas, ReplicaReport::write);
+        supportedLevels.write(writer);
+        storedLevels.write(writer);
     }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** What the nodes have reported: liveness, load and completed moves. It is not replicated. */
 final class Observations {
@@ -16,8 +17,7 @@ final class Observations {
 
     private record ReplicaLoad(long appliedBytes, double bytesPerSecond) {}
 
-    private record NodeSample(
-            long receivedNanos, int shardCount, Map<Integer, ReplicaLoad> loads, List<ReplicaReport> replicas) {}
+    private record NodeSample(long receivedNanos, NodeReport report, Map<Integer, ReplicaLoad> loads) {}
 
     private final Map<Integer, NodeSample> samples = new HashMap<>();
     private final Map<Integer, Long> completedTargetVersions = new HashMap<>();
@@ -51,12 +51,18 @@ final class Observations {
                     replica.partition(),
                     new ReplicaLoad(replica.appliedBytes(), previous == null ? 0 : computeRate(previous, replica)));
         }
-        samples.put(nodeId, new NodeSample(nowNanos, report.shardCount(), loads, report.replicas()));
+        samples.put(nodeId, new NodeSample(nowNanos, report, loads));
     }
 
     boolean isLive(int nodeId) {
         NodeSample sample = samples.get(nodeId);
         return sample != null && nowNanos - sample.receivedNanos() < LIVENESS_TIMEOUT_NANOS;
+    }
+
+    /** Returns the latest report of a live node, and null for any other. */
+    @Nullable
+    NodeReport findLiveReport(int nodeId) {
+        return isLive(nodeId) ? Objects.requireNonNull(samples.get(nodeId)).report() : null;
     }
 
     /** Returns whether the node has been silent for longer than a restart usually takes. */
@@ -67,14 +73,14 @@ final class Observations {
 
     int getShardCount(int nodeId, int defaultCount) {
         NodeSample sample = samples.get(nodeId);
-        return sample == null ? defaultCount : sample.shardCount();
+        return sample == null ? defaultCount : sample.report().shardCount();
     }
 
     /** Returns the reports of the live replicas that ask for a switch to the pending schema, or for a rebuild. */
     List<ReplicaReport> listSchemaReports() {
         return samples.entrySet().stream()
                 .filter(sample -> isLive(sample.getKey()))
-                .flatMap(sample -> sample.getValue().replicas().stream())
+                .flatMap(sample -> sample.getValue().report().replicas().stream())
                 .filter(replica -> replica.schema().canSwitch()
                         || !replica.schema().damagedColumns().isEmpty())
                 .toList();

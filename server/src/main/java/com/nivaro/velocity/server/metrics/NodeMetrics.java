@@ -8,6 +8,8 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.NodeResources;
 import com.nivaro.velocity.server.network.ShardThread;
@@ -78,6 +80,10 @@ public final class NodeMetrics {
 
     public void addCounters(Map<String, Long> counters) {
         new SecurityMetrics(context).addCounters(counters);
+        FeatureRange supportedLevels = context.config().environment().supportedLevels();
+        counters.put(FeatureRange.MIN_LEVEL_COUNTER, (long) supportedLevels.minLevel());
+        counters.put(FeatureRange.MAX_LEVEL_COUNTER, (long) supportedLevels.maxLevel());
+        counters.put(FeatureLevels.ACTIVE_LEVEL_COUNTER, (long) getActiveLevel());
         counters.put(SchemaProblems.DEFECT_COUNT, countSchemaDefects());
         recentTraffic.forEach(traffic -> counters.putAll(traffic.getCounters()));
         addBackupCounters(counters);
@@ -133,6 +139,11 @@ public final class NodeMetrics {
                 "velocity_schema_pending",
                 "1 while that version waits for its aggregates, and an earlier one serves.",
                 schema.isPending() ? 1 : 0);
+        builder.addGauge("velocity_feature_level", "Feature level that is active on this node.", getActiveLevel());
+        builder.addGauge(
+                "velocity_max_feature_level",
+                "Highest feature level that this node's release supports.",
+                context.config().environment().supportedLevels().maxLevel());
         builder.addGauge("velocity_partitions", "Partitions of the cluster.", layout.getPartitionCount());
         builder.addGauge(
                 "velocity_moves_running",
@@ -144,6 +155,10 @@ public final class NodeMetrics {
                 context.view().getState().plan().size());
     }
 
+    private int getActiveLevel() {
+        return context.view().getState().featureLevels().activeLevel();
+    }
+
     private long countSchemaDefects() {
         return context.view().getSchema().getDefects().size();
     }
@@ -151,7 +166,7 @@ public final class NodeMetrics {
     private void addBackupCounters(Map<String, Long> counters) {
         LastBackup backup = context.view().getState().lastBackup();
         if (backup != null) {
-            backup.addCounters(System.currentTimeMillis() + context.config().clockOffsetMillis(), counters);
+            backup.addCounters(context.config().environment().wallClock().millis(), counters);
         }
     }
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.server.config.NodeConfig;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +13,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /** The metadata that is in effect on this node. Thread-safe. */
-public final class ClusterView {
+public final class ClusterView implements FeatureGate {
     private record Version(MetadataState state, byte[] encodedState, ClusterLayout layout, Schema schema) {}
 
     private final List<NodeAddress> configuredNodes;
@@ -37,6 +38,11 @@ public final class ClusterView {
     /** Returns the latest version, which a partition may not have applied yet. */
     public Schema getSchema() {
         return current.schema();
+    }
+
+    @Override
+    public boolean isLevelActive(int level) {
+        return level <= getState().featureLevels().activeLevel();
     }
 
     /** Returns a node that is, or since this process started has been, in the cluster. */

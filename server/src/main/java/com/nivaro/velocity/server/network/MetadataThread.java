@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.server.metadata.MetadataHost;
@@ -167,6 +168,9 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     public void applyState(MetadataState state) {
         long oldVersion = context.getLayout().getVersion();
         long oldSchemaRevision = context.view().getSchema().getRevision();
+        if (!state.featureLevels().equals(context.view().getState().featureLevels())) {
+            LOGGER.info("node {} has {}", context.config().nodeId(), state.featureLevels());
+        }
         context.view().setState(state);
         Schema schema = context.view().getSchema();
         if (schema.getRevision() > oldSchemaRevision) {
@@ -201,6 +205,11 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         return shards.stream()
                 .flatMap(shard -> shard.getReplicaReports().stream())
                 .toList();
+    }
+
+    @Override
+    public FeatureRange getSupportedLevels() {
+        return context.config().environment().supportedLevels();
     }
 
     @Override

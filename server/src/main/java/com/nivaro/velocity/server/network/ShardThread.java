@@ -18,6 +18,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.peer.NodeHello;
@@ -226,7 +227,7 @@ public final class ShardThread implements ShardHost {
 
     @Override
     public long getWallMillis() {
-        return System.currentTimeMillis() + context.config().clockOffsetMillis();
+        return context.config().environment().wallClock().millis();
     }
 
     @Override
@@ -271,6 +272,11 @@ public final class ShardThread implements ShardHost {
             observer.addWonElection();
         }
         clients.announceOwner(owner);
+    }
+
+    @Override
+    public FeatureGate getFeatureGate() {
+        return context.view();
     }
 
     @Override

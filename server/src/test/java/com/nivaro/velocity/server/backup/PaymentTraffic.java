@@ -28,7 +28,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Appends and refunds charges without pause, and later checks a restored cluster against what it sent. */
-final class PaymentTraffic implements AutoCloseable {
+public final class PaymentTraffic implements AutoCloseable {
     static final String STREAM = "transactions";
 
     private static final int SENDER_COUNT = 16;
@@ -41,7 +41,7 @@ final class PaymentTraffic implements AutoCloseable {
     private final List<Future<?>> tasks = new ArrayList<>();
     private volatile boolean isStopped;
 
-    PaymentTraffic(VelocityClient client) {
+    public PaymentTraffic(VelocityClient client) {
         for (int index = 0; index < SENDER_COUNT; index++) {
             tasks.add(senders.submit(() -> {
                 while (!isStopped) {
@@ -71,14 +71,14 @@ final class PaymentTraffic implements AutoCloseable {
     }
 
     /** Waits for {@code count} more refunds, and returns the numbers of all charges whose refund is acknowledged. */
-    Set<Integer> waitForRefunds(int count) {
+    public Set<Integer> waitForRefunds(int count) {
         int expectedCount = acknowledgedRefunds.size() + count;
         InProcessCluster.waitUntil("refunds are acknowledged", () -> acknowledgedRefunds.size() >= expectedCount);
         return Set.copyOf(acknowledgedRefunds);
     }
 
     /** Checks that every aggregate, outcome and binding agrees with the stored events, which include the required. */
-    void assertConsistent(VelocityClient client, Set<Integer> requiredRefunds) {
+    public void assertConsistent(VelocityClient client, Set<Integer> requiredRefunds) {
         Map<String, LongSummaryStatistics> amountsByKey = new HashMap<>();
         Set<Integer> refundedCharges = new HashSet<>();
         Set<Integer> approvedRefunds = new HashSet<>();

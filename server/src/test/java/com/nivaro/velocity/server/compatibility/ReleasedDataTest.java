@@ -18,6 +18,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -117,7 +118,8 @@ final class ReleasedDataTest {
     /** The cluster's clock continues from the end of the recording, so no window has moved past an event. */
     private void createCluster(UUID clusterId) throws IOException {
         long offsetMillis = recording.get("end_time").asLong() - System.currentTimeMillis();
-        cluster = new InProcessCluster(directory, "clock_offset: " + offsetMillis + "ms\n", clusterId);
+        cluster = new InProcessCluster(directory, "", clusterId);
+        InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setClockOffset(nodeId, Duration.ofMillis(offsetMillis)));
         Files.writeString(directory.resolve("secret"), recording.get("secret").asString());
         Files.writeString(
                 directory.resolve("schema.yaml"), Files.readString(RELEASE_DIRECTORY.resolveSibling("schema.yaml")));

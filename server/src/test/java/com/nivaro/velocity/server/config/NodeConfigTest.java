@@ -96,10 +96,10 @@ final class NodeConfigTest {
     }
 
     @Test
-    void parsesSizesAndNegativeDurations() throws IOException {
-        NodeConfig config = loadConfig(SETTINGS + "memory_budget: 12GiB\nclock_offset: -24h\n", SCHEMA);
+    void parsesSizesAndDurations() throws IOException {
+        NodeConfig config = loadConfig(SETTINGS + "memory_budget: 12GiB\nscrub_interval: 12h\n", SCHEMA);
         assertThat(config.memoryBudgetBytes()).isEqualTo(12L << 30);
-        assertThat(config.clockOffsetMillis()).isEqualTo(-86_400_000);
+        assertThat(config.scrubIntervalMillis()).isEqualTo(43_200_000);
     }
 
     @ParameterizedTest

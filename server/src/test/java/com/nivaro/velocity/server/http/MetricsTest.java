@@ -11,7 +11,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterAll;
@@ -36,7 +36,7 @@ class MetricsTest {
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
         cluster = new InProcessCluster(directory, "");
-        Files.writeString(cluster.getConfigFile(3), "clock_offset: 60s\n", StandardOpenOption.APPEND);
+        cluster.setClockOffset(3, Duration.ofSeconds(60));
         cluster.startAllNodes();
         client = cluster.connectClient();
         for (int index = 0; index < APPEND_COUNT; index++) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.metadata;
 
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataCommand;
@@ -9,6 +10,8 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.log.LogPoint;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -66,6 +69,41 @@ class MetadataServiceTest {
         assertThat(group.nodes.get(5).snapshot.state().version()).isLessThan(version);
         group.resumeSteps[5] = 0;
         group.runUntil(() -> group.nodes.get(5).snapshot.state().version() == version);
+    }
+
+    @Test
+    void activatesAFeatureLevelOnlyAfterEveryNodeHasStoredItUnderFaults() {
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            Group group = new Group(seed);
+            group.injectsFaults = true;
+            group.nodes.forEach(node -> node.supportedLevels = new FeatureRange(1, 2));
+            MetadataCommand command = new MetadataCommand.FinalizeUpgrade(2);
+            assertThat(group.commitCommand(command).featureLevels().requiredLevel())
+                    .isEqualTo(2);
+            group.runUntil(() -> group.commitCommand(command).featureLevels().activeLevel() == 2);
+        }
+    }
+
+    @Test
+    void neverActivatesAFeatureLevelAfterANodeWasRolledBackDuringFinalization() {
+        Group group = new Group(1);
+        group.nodes.forEach(node -> node.supportedLevels = new FeatureRange(1, 2));
+        group.commitCommand(new MetadataCommand.Rebalance(List.of(), List.of()));
+        SimulatedMetadataNode rolledBack = group.nodes.get(5);
+        rolledBack.supportedLevels = new FeatureRange(1, 1);
+        group.resumeSteps[5] = Integer.MAX_VALUE;
+
+        // Its last report is still recent, and claims support for level 2.
+        MetadataCommand command = new MetadataCommand.FinalizeUpgrade(2);
+        assertThat(group.commitCommand(command).featureLevels()).isEqualTo(new FeatureLevels(1, 2));
+        assertThat(group.commitCommand(command).featureLevels()).isEqualTo(new FeatureLevels(1, 2));
+        group.resumeSteps[5] = 0;
+        assertThatThrownBy(() -> group.runUntil(() -> false))
+                .hasMessageStartingWith("the cluster requires feature level 2, but node 6 supports 1");
+        assertThat(rolledBack.snapshot.state().featureLevels()).isEqualTo(FeatureLevels.FIRST);
+
+        rolledBack.supportedLevels = new FeatureRange(1, 2);
+        group.runUntil(() -> group.commitCommand(command).featureLevels().activeLevel() == 2);
     }
 
     private static final class Group {
@@ -141,6 +179,10 @@ class MetadataServiceTest {
         }
 
         private void recordCommittedState(MetadataState state) {
+            assertThat(nodes)
+                    .as("version %s with seed %s", state.version(), seed)
+                    .allMatch(node -> node.snapshot.state().featureLevels().requiredLevel()
+                            >= state.featureLevels().activeLevel());
             ByteWriter writer = new ByteWriter();
             state.write(writer);
             assertThat(encodingsByVersion.computeIfAbsent(state.version(), _ -> writer.toByteArray()))

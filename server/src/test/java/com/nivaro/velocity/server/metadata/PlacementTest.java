@@ -10,6 +10,8 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PlannedMove;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -169,7 +171,9 @@ class PlacementTest {
                             appliedBytes[partition % PARTITION_COUNT]))
                     .toList();
             if (!deadNodeIds.contains(node.id())) {
-                observations.addReport(node.id(), new NodeReport(SHARD_COUNT, reports));
+                observations.addReport(
+                        node.id(),
+                        new NodeReport(SHARD_COUNT, reports, FeatureRange.CURRENT_BUILD, FeatureLevels.FIRST));
             }
         }
     }

@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogStorage;
@@ -23,6 +24,7 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     final Map<Integer, ByteWriter> outputByNode = new TreeMap<>();
     MetadataService service;
     MetadataSnapshot snapshot;
+    FeatureRange supportedLevels = FeatureRange.CURRENT_BUILD;
     int installedSnapshotCount;
 
     private final Consumer<MetadataState> stateObserver;
@@ -107,6 +109,11 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
             clearLog();
             callback.run();
         });
+    }
+
+    @Override
+    public FeatureRange getSupportedLevels() {
+        return supportedLevels;
     }
 
     @Override

@@ -8,6 +8,8 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.ClusterView;
 import java.util.Arrays;
@@ -15,7 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * The handshake between two nodes. {@link Hello} is followed by the sender's id, the id of the node it expects, its
- * cluster fingerprint and its founder checksum. The answer is a response to request id 0.
+ * cluster fingerprint, its founder checksum, the feature levels that it supports and those of its metadata. The answer
+ * is a response to request id 0.
  */
 public final class NodeHello {
     public static final int MAX_FRAME_BYTES = 1024;
@@ -45,7 +48,9 @@ public final class NodeHello {
         int prefixOffset = FrameType.HELLO.beginFrame(writer);
         hello.write(writer);
         writer.writeVarLong(config.nodeId()).writeVarLong(targetNodeId).writeSizedBytes(fingerprint);
-        requestEncoder.accept(writer.writeInt(computeFounderChecksum()));
+        config.environment().supportedLevels().write(writer.writeInt(computeFounderChecksum()));
+        view.getState().featureLevels().write(writer);
+        requestEncoder.accept(writer);
         writer.endLengthPrefix(prefixOffset);
         return writer;
     }
@@ -84,7 +89,7 @@ public final class NodeHello {
         return senderId;
     }
 
-    /** As {@link #verifyCluster}, and requires that the sender is a member. */
+    /** As {@link #verifyCluster}, and requires that the sender is a member with compatible feature levels. */
     public int verifySender(Hello.Role role, ByteReader frame) {
         int senderId = verifyCluster(frame);
         if (view.getLayout().findNode(senderId) == null) {
@@ -101,7 +106,21 @@ public final class NodeHello {
                                     + "correct the configuration of the wrong node, and empty its data_directory")
                             .formatted(senderId, config.nodeId()));
         }
+        FeatureRange senderRange = FeatureRange.read(frame);
+        FeatureLevels senderLevels = FeatureLevels.read(frame);
+        // A node that copies the metadata has no levels yet, and checks those that it receives.
+        if (role != Hello.Role.METADATA_COPY) {
+            requireSupport(senderId, senderRange, view.getState().featureLevels());
+            requireSupport(config.nodeId(), config.environment().supportedLevels(), senderLevels);
+        }
         return senderId;
+    }
+
+    /** The other node's {@code levels} may be outdated, so levels below {@code range} are no reason to refuse it. */
+    private static void requireSupport(int nodeId, FeatureRange range, FeatureLevels levels) {
+        if (levels.requiredLevel() > range.maxLevel()) {
+            throw new VelocityException(ErrorCode.INCOMPATIBLE, range.describeMismatch(nodeId, levels));
+        }
     }
 
     private int computeFounderChecksum() {
