@@ -19,11 +19,14 @@ final class DataLossFaults {
 
     private DataLossFaults() {}
 
-    /** Returns the latest schema with aggregates that share no state with those of any earlier version. */
     static String createSchemaWithNewAggregates(FaultTarget target) {
-        List<String> texts = target.probe().getSchemaTexts();
-        int copyId = FIRST_COPY_ID + texts.size();
-        return AggregateCopies.addCopies(texts.getLast(), Map.of(copyId, copyId));
+        return addAggregates(target.probe().getSchemaTexts().getLast());
+    }
+
+    /** The text's length gives the new aggregates a name and a filter that no other aggregate of it has. */
+    static String addAggregates(String schemaText) {
+        int copyId = FIRST_COPY_ID + schemaText.length();
+        return AggregateCopies.addCopies(schemaText, Map.of(copyId, copyId));
     }
 
     /** Leaves some partitions only the target's disk, which has every event, but predates a backfill. */

@@ -38,7 +38,9 @@ record DataLossRun(FaultTarget target, LoadRun run) {
         run.awaitTrafficEnd();
         HistoryCut cut = run.createCut(kind == FaultKind.EMPTY_REPLICA_SET ? 0 : replicatedMillis);
         String killedNode = acceptDataLossAndKillNode();
-        try (SchemaChange change = SchemaChange.startApply(target, schemaText, /* backfills= */ true)) {
+        // If the metadata group has lost the version, a longer schema gives its number another meaning.
+        String nextText = target.random().nextBoolean() ? schemaText : DataLossFaults.addAggregates(schemaText);
+        try (SchemaChange change = SchemaChange.startApply(target, nextText, /* backfills= */ true)) {
             change.finishOperation();
         }
         PrintStream progress = new PrintStream(OutputStream.nullOutputStream());
