@@ -88,6 +88,8 @@ final class Simulation implements AutoCloseable {
         waitUntil("every move is complete", cluster.getMetadata()::isSettled);
         waitUntil("every write has a definite outcome", clients::isIdle);
         waitUntil("every node serves", cluster::isServing);
+        List<Exchange> exchanges = clients.getHistory().getExchanges();
+        int firstReadIndex = exchanges.size();
         Set<Read> keyReads = new LinkedHashSet<>();
         for (Append append : clients.getSubmittedAppends()) {
             Read read = new ReadEvent(append.id(), append.card(), Bounds.LINEARIZABLE);
@@ -100,11 +102,15 @@ final class Simulation implements AutoCloseable {
             clients.listHolders(read).forEach(node -> clients.execute(read, node.getId(), _ -> {}));
         }
         waitUntil("every node answers the final reads", clients::isIdle);
+        // All zones are up, so one node's wrong clocks excuse no label.
+        for (Exchange exchange : exchanges.subList(firstReadIndex, exchanges.size())) {
+            if (exchange.response() instanceof Response.Aggregates answer
+                    && answer.aggregates().isTimeUncertain()) {
+                Invariant.LIVENESS.check(false, "the time stays uncertain: " + exchange);
+            }
+        }
         HistoryChecker.checkHistory(
-                clients.getHistory().getExchanges(),
-                clients.getSubmittedAppends(),
-                clients.listUnansweredAttempts(),
-                clockTolerance);
+                exchanges, clients.getSubmittedAppends(), clients.listUnansweredAttempts(), clockTolerance);
     }
 
     @Override

@@ -199,6 +199,9 @@ final class Model {
                             .equals(refund.card()),
                     "a conflict without another card",
                     exchange);
+        } else {
+            P1_ONE_EFFECT_PER_EVENT.check(
+                    exchange.operation() instanceof Operation.ExpiringAppend, "a conflict without a write", exchange);
         }
     }
 
