@@ -32,13 +32,24 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 OutcomeCursor.parse(cursorText, streamName, call.cluster().getClusterId());
         FeedCall feed = new FeedCall(call, stream, cursor, limit, options.withMaxStalenessMillis(0));
         List<CompletableFuture<PartitionPage>> reads = IntStream.range(0, feed.getPartitionCount())
-                .mapToObj(partition -> feed.readPartition(partition, cursor.getExpectedCount(partition)))
+                .mapToObj(feed::readFromCursor)
                 .toList();
         return FutureResults.whenAllDone(reads, () -> feed.createPage(reads));
     }
 
+    /** Nodes of 0.1.0 refuse the flag for timelines, so it is sent only once a second timeline is known to exist. */
+    private CompletableFuture<PartitionPage> readFromCursor(int partition) {
+        long skipCount = cursor.getExpectedCount(partition);
+        return readPartition(partition, skipCount, cursor.countsByTimeline().size() > 1)
+                .exceptionallyCompose(
+                        failure -> FutureResults.unwrapFailure(failure) instanceof VelocityException refusal
+                                        && refusal.getCode() == ErrorCode.INVALID_TOKEN
+                                ? readPartition(partition, skipCount, true)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
     /** Reads again if the timelines in the answer show that {@code skipCount} was not the cursor's position. */
-    private CompletableFuture<PartitionPage> readPartition(int partition, long skipCount) {
+    private CompletableFuture<PartitionPage> readPartition(int partition, long skipCount, boolean resolvesTimelines) {
         // Twice the even share fills most pages without fetching many outcomes that do not fit.
         int partitionLimit =
                 Math.min(Math.min(limit, Limits.MAX_OUTCOME_FEED_COUNT), Math.max(32, 2 * limit / getPartitionCount()));
@@ -46,12 +57,15 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 .writeVarLong(stream.getId())
                 .writeVarLong(skipCount)
                 .writeVarLong(partitionLimit);
+        if (resolvesTimelines) {
+            query.writeBoolean(true);
+        }
         return call.submitRead(FrameType.READ_OUTCOME_FEED, partition, false, query, options, this::decodePage)
                 .thenCompose(page -> {
                     long consumedCount = cursor.getConsumedCount(partition, page.timelines);
                     return consumedCount == skipCount
                             ? CompletableFuture.completedFuture(page)
-                            : readPartition(partition, consumedCount);
+                            : readPartition(partition, consumedCount, page.timelines.size() > 1);
                 });
     }
 

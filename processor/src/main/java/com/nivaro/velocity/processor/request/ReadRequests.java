@@ -119,9 +119,17 @@ public final class ReadRequests {
         if (skipCount < 0) {
             throw RequestValidator.createInvalidInput("the number of outcomes to skip exceeds 63 bits");
         }
+        // A client of 0.1.0 ignores timelines, so its count may include outcomes that are lost.
+        boolean resolvesTimelines = body.hasRemaining() && body.readBoolean();
+        long plainCount = resolvesTimelines ? 0 : skipCount;
+        if (plainCount > components.lineage().getMaxUnambiguousCount(streamId)) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_TOKEN,
+                    "the cluster has accepted data loss, after which this client could skip outcomes; upgrade it, and keep its cursor");
+        }
         byte[][] keys = new byte[(int) limit][];
         Arrays.setAll(keys, index -> RecordKeys.createFeedKey(streamId, skipCount + index));
-        return new FeedRead(keys, components.lineage(), streamId);
+        return new FeedRead(keys, components.lineage(), streamId, plainCount);
     }
 
     /** Lists the delivered offsets of {@code sources} unless it is null. */
@@ -228,7 +236,9 @@ public final class ReadRequests {
         }
     }
 
-    private record FeedRead(byte[][] keys, PartitionLineage lineage, int streamId) implements PreparedRead {
+    /** {@code plainCount} is the number of skipped outcomes if the client ignores timelines, and otherwise 0. */
+    private record FeedRead(byte[][] keys, PartitionLineage lineage, int streamId, long plainCount)
+            implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return keys;
@@ -243,7 +253,9 @@ public final class ReadRequests {
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             List<byte[]> page = new ArrayList<>();
             int pageBytes = 0;
-            for (byte[] value : stored) {
+            // The loss may have been applied while the read waited. The client's next request is then refused.
+            boolean isAmbiguous = plainCount > lineage.getMaxUnambiguousCount(streamId);
+            for (byte[] value : isAmbiguous ? new byte[0][] : stored) {
                 // Clients merge the pages of partitions by time, so a page ends where log time was set back.
                 if (value == null
                         || pageBytes >= MAX_FEED_PAGE_BYTES

@@ -1,0 +1,93 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.request.PreparedRead;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** A client of 0.1.0 only counts outcomes, so after an accepted data loss its cursor would skip new ones. */
+class ForkedFeedTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final Schema SCHEMA = Schema.parse("""
+            streams:
+              charges:
+                fields: {card: string}
+                primary_key: card
+                decisions: {touch: {target: key, require: [{condition: "true", reason: never}]}}
+            """, "s.yaml");
+
+    private final Requests requests = new Requests(SCHEMA, 0);
+    private final TestReplica replica = new TestReplica(SCHEMA, 0, 1, 1);
+    private int decisionCount;
+
+    @AfterEach
+    void closeReplica() {
+        replica.close();
+    }
+
+    @Test
+    void refusesACountBeyondTheKeptOutcomesUnlessTheClientResolvesTimelines() {
+        addOutcomes(2);
+        acceptDataLoss();
+        addOutcomes(3);
+
+        assertThat(countOutcomes(requests.encodeFeedRead(2, 10))).isEqualTo(3);
+        assertThatThrownBy(() -> countOutcomes(requests.encodeFeedRead(3, 10)))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN)
+                .hasMessageContaining("upgrade");
+        ByteWriter resolving = new ByteWriter().writeBytes(requests.encodeFeedRead(3, 10));
+        assertThat(countOutcomes(resolving.writeBoolean(true).toByteArray())).isEqualTo(2);
+    }
+
+    @Test
+    void returnsNoOutcomeIfTheLossIsAppliedWhileTheReadWaits() {
+        addOutcomes(2);
+        PreparedRead read = replica.getState()
+                .prepareRead(FrameType.READ_OUTCOME_FEED, new ByteReader(requests.encodeFeedRead(3, 1)));
+        acceptDataLoss();
+        addOutcomes(3);
+
+        ByteWriter answer = new ByteWriter();
+        read.writeAnswer(new byte[][] {replica.getState().findRecentRecord(read.getRecordKeys()[0])}, NOW, answer);
+        assertThat(new ByteReader(answer.toByteArray()).readCount()).isZero();
+    }
+
+    /** Such a client refuses the cursors of another cluster id by itself. */
+    @Test
+    void servesEveryCountAfterARestore() {
+        acceptDataLoss();
+        ByteWriter entry = TestReplica.beginEntry(NOW);
+        PartitionLineage.writeForkCommand(CommandType.FORK_CLUSTER, new UUID(3, 4), 0, entry);
+        replica.applyEntry(entry, null);
+        addOutcomes(3);
+        assertThat(countOutcomes(requests.encodeFeedRead(1, 10))).isEqualTo(2);
+    }
+
+    private void addOutcomes(int count) {
+        for (int index = 0; index < count; index++) {
+            byte[] body = requests.encodeDecision("touch", "k" + decisionCount++, "c", null, Map.of());
+            replica.executeWrite(FrameType.DECIDE, body, NOW);
+        }
+    }
+
+    private void acceptDataLoss() {
+        ByteWriter entry = TestReplica.beginEntry(NOW);
+        replica.getState().writeForkCommand(new UUID(1, 2), entry);
+        replica.applyEntry(entry, null);
+    }
+
+    private int countOutcomes(byte[] request) {
+        return replica.executeRead(FrameType.READ_OUTCOME_FEED, request, NOW).readCount();
+    }
+}
