@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
@@ -16,6 +17,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -115,6 +117,28 @@ class TimeStepTest {
                             refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.AGGREGATE_INCOMPLETE));
             assertThat(replica.getState().getRewindCompletionTime()).isEqualTo(NOW + 2 * DAY);
             replica.executeWrite(FrameType.APPEND, guarded, NOW + 5 * MINUTE);
+        }
+    }
+
+    @Test
+    void keepsAnAggregateIncompleteWhoseBackfillSkippedEventsWhileLogTimeWasAhead() {
+        try (TestReplica replica = new TestReplica(SCHEMA, 0, 1, 1)) {
+            append(replica, encodeEvent(NOW), NOW);
+            String text = TEMPLATE.formatted("")
+                    .replace("        total:", "        count_3h: {function: count, window: 3h}\n        total:");
+            replica.applySchema(SCHEMA.parseSuccessor(new SchemaSource(text, true), "s.yaml"), NOW);
+            replica.takeCheckpoint();
+            stepTime(replica, NOW + DAY);
+            BackfillBatch batch = Objects.requireNonNull(replica.getState().findBackfillBatch());
+            replica.scanRecords(batch);
+            stepTime(replica, NOW + MINUTE);
+            replica.takeCheckpoint();
+            replica.restartReplica(2);
+            replica.applyWrite(batch, NOW + MINUTE);
+
+            assertThat(append(replica, encodeEvent(NOW + MINUTE), NOW + MINUTE)).endsWith(new Incomplete(1L));
+            assertThat(append(replica, encodeEvent(NOW + 3 * HOUR), NOW + 3 * HOUR))
+                    .endsWith(2L);
         }
     }
 

@@ -32,6 +32,9 @@ public final class Coverage {
     private boolean isBackfilling;
     private long pendingEventCount;
 
+    /** The backfill may have skipped the events up to this time, because log time was ahead. */
+    private long skippedTime = EventStatistics.NO_TIME;
+
     /**
      * @param sourceCount 1 for a primary key, and the partition count for a secondary key
      * @param generation equal for the columns of a key that were added together
@@ -140,7 +143,23 @@ public final class Coverage {
     /** The backfill has skipped the events that had left the window, and those up to {@code deletedTime}. */
     public void completeBackfill(long logTime, long deletedTime) {
         isBackfilling = false;
-        ownMissingTime = Math.min(ownMissingTime, Math.max(window.getCutoff(logTime), deletedTime));
+        long absentTime = Math.max(skippedTime, deletedTime);
+        ownMissingTime = Math.min(ownMissingTime, Math.max(window.getCutoff(logTime), absentTime));
+    }
+
+    /** Records that log time is set back from {@code logTime}. */
+    public void recordRewind(long logTime) {
+        if (isBackfilling) {
+            skippedTime = Math.max(skippedTime, window.getCutoff(logTime));
+        }
+    }
+
+    public long getSkippedTime() {
+        return skippedTime;
+    }
+
+    public void setSkippedTime(long time) {
+        skippedTime = time;
     }
 
     void writeCheckpoint(ByteWriter metadata) {

@@ -29,6 +29,7 @@ public record TimeSteps(PartitionComponents components) {
         long time = KeyWindows.requireValidTime(command.readVarLong());
         if (time < progress.getLogTime()) {
             listClocks().forEach(clock -> clock.setCompletionTime(KeyWindows.requireValidTime(command.readVarLong())));
+            components.windows().listCoverages().forEach(coverage -> coverage.recordRewind(progress.getLogTime()));
             components.inputLog().recordRewind();
             progress.getHorizon().rewindTo(time, components.getSchema().hasRetention());
         } else {
@@ -48,6 +49,10 @@ public record TimeSteps(PartitionComponents components) {
     void writeCheckpoint(ByteWriter metadata) {
         components.progress().getHorizon().writeCheckpoint(metadata);
         listClocks().forEach(clock -> clock.writeCheckpoint(metadata));
+        components
+                .windows()
+                .listCoverages()
+                .forEach(coverage -> metadata.writeSignedVarLong(coverage.getSkippedTime()));
     }
 
     /** Reads this section, or derives it for a checkpoint of 0.1.0. */
@@ -55,6 +60,10 @@ public record TimeSteps(PartitionComponents components) {
         if (!isReleased) {
             components.progress().getHorizon().restoreCheckpoint(metadata);
             listClocks().forEach(clock -> clock.restoreCheckpoint(metadata));
+            components
+                    .windows()
+                    .listCoverages()
+                    .forEach(coverage -> coverage.setSkippedTime(metadata.readSignedVarLong()));
             return;
         }
         long logTime = components.progress().getLogTime();
