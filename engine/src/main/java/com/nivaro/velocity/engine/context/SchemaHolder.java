@@ -25,6 +25,9 @@ public final class SchemaHolder {
 
     /** Adopts a version that the metadata group has committed, if it is newer. */
     public void adoptCommitted(Schema committed) {
+        if (schema != null) {
+            schema.requireSameHashing(committed);
+        }
         if (committed.getRevision() > revision) {
             schema = committed;
             revision = committed.getRevision();

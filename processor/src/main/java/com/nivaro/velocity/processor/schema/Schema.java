@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -168,6 +169,33 @@ public final class Schema {
     /** Returns a stable hash of the declarations and their order. Comments, quoting and layout do not change it. */
     public long getFingerprint() {
         return revision.getDeclared().fingerprint();
+    }
+
+    /**
+     * Identifies the first version, on which all nodes and checkpoints must agree. A text that has lost its compiled form
+     * has the same fingerprint, but is read as by release 0.1.0, so the checksum also covers the hash algorithm.
+     */
+    public long getOriginChecksum() {
+        boolean isReleased = firstVersion.getStreams().getFirst().hashAlgorithm() == HashAlgorithm.SIPHASH;
+        return firstVersion.getFingerprint() + (isReleased ? 0 : 1);
+    }
+
+    /** Throws {@link IllegalStateException} if {@code other} would hash and route the keys of a stream differently. */
+    public void requireSameHashing(Schema other) {
+        for (int id = 0; id < Math.min(getStreams().size(), other.getStreams().size()); id++) {
+            StreamDefinition stream = getStreams().get(id);
+            HashAlgorithm otherAlgorithm = other.getStreams().get(id).hashAlgorithm();
+            if (stream.hashAlgorithm() != otherAlgorithm) {
+                throw new IllegalStateException(
+                        "stream %s has hashAlgorithm=%s in schema revision=%s, but %s in revision=%s; empty this node's data_directory"
+                                .formatted(
+                                        stream.name(),
+                                        stream.hashAlgorithm(),
+                                        getRevision(),
+                                        otherAlgorithm,
+                                        other.getRevision()));
+            }
+        }
     }
 
     /** Returns the {@link CompiledSchema#defects} of the declarations that serve. */

@@ -26,7 +26,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         ByteWriter metadata = new ByteWriter(1024).writeByte(VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
         Schema schema = components.getSchema();
-        metadata.writeLong(schema.getFirstVersion().getFingerprint());
+        metadata.writeLong(schema.getOriginChecksum());
         metadata.writeList(
                 schema.getRevision() == 1
                         ? List.of()
@@ -60,7 +60,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
             throw new IllegalStateException("the checkpoint is of partition %d of %d, but expected partition %d of %d"
                     .formatted(storedPartition, storedPartitionCount, partition, partitionCount));
         }
-        if (metadata.readLong() != components.getSchema().getFingerprint()) {
+        if (metadata.readLong() != components.getSchema().getOriginChecksum()) {
             throw new IllegalStateException(
                     "the checkpoint of partition=%d was written with another schema than version 1 of this cluster"
                             .formatted(partition));
