@@ -31,7 +31,6 @@
         <include>config/**</include>
         <include>docs/**</include>
         <include>examples/**</include>
-        <include>journal/**</include>
         <include>monitoring/**</include>
         <include>workloads/**</include>
       </includes>
