@@ -1,6 +1,6 @@
 package com.nivaro.velocity.peers;
 
-import com.nivaro.velocity.testkit.load.PeerClient;
+import com.nivaro.velocity.testkit.peer.PeerClient;
 
 /** Another system that does the authorization job. */
 public interface Peer {

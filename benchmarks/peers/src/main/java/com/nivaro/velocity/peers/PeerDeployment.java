@@ -1,7 +1,7 @@
 package com.nivaro.velocity.peers;
 
 import com.nivaro.velocity.testkit.lab.LabTopology;
-import com.nivaro.velocity.testkit.load.PeerRun;
+import com.nivaro.velocity.testkit.peer.PeerRun;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 

@@ -4,7 +4,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.testkit.os.CpuSet;
 
 /**
- * How the CPUs beside a cluster's nodes are divided. A thread that must be punctual gets a CPU of its own while enough
+ * How the CPUs beside a cluster's nodes are divided. A latency-sensitive thread gets a CPU of its own while enough
  * remain for the clients.
  *
  * @param senders {@link CpuSet#UNPINNED} if the senders share the clients' CPUs

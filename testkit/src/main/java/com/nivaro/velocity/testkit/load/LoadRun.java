@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 /** One run of a workload against a cluster: traffic, then verification. Its methods are for one calling thread. */
 public final class LoadRun implements AutoCloseable {
     /** Covers the allocation of the histograms and the start of the threads. */
-    static final long START_DELAY_MILLIS = 300;
+    public static final long START_DELAY_MILLIS = 300;
 
     private final LoadOptions options;
     private final RunContext context;

@@ -16,7 +16,7 @@ import java.util.function.BooleanSupplier;
 import org.HdrHistogram.Histogram;
 
 /** Collects the histograms every second, prints a line of progress and builds the time series. */
-final class ProgressMonitor {
+public final class ProgressMonitor {
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
@@ -32,7 +32,7 @@ final class ProgressMonitor {
     private final List<Second> seconds = new ArrayList<>();
     private long previousErrorCount;
 
-    ProgressMonitor(Workload workload, RunClock clock, List<ZoneMetrics> zones, PrintStream out) {
+    public ProgressMonitor(Workload workload, RunClock clock, List<ZoneMetrics> zones, PrintStream out) {
         this.workload = workload;
         this.clock = clock;
         this.zones = zones;
@@ -40,7 +40,7 @@ final class ProgressMonitor {
     }
 
     /** Runs until sending has ended and no request is pending. Throws if the client never completes a request. */
-    void monitorTraffic(BooleanSupplier isSendingDone) throws InterruptedException {
+    public void monitorTraffic(BooleanSupplier isSendingDone) throws InterruptedException {
         long startNanos = workload.getMeasurementStartNanos();
         long deadlineNanos = workload.getEndNanos() + 2 * workload.timeout().toNanos() + COMPLETION_MARGIN_NANOS;
         int second = (int) Math.floorDiv(-startNanos, SECOND_NANOS);

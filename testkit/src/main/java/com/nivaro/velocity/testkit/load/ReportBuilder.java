@@ -11,6 +11,7 @@ import com.nivaro.velocity.testkit.report.LoadReport.Second;
 import com.nivaro.velocity.testkit.report.LoadReport.Verification;
 import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.SeriesRecorder;
+import com.nivaro.velocity.testkit.report.SurgeReport;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.ArrayList;
@@ -24,11 +25,10 @@ import java.util.function.ToLongFunction;
 import org.HdrHistogram.Histogram;
 
 /** Turns the measurements and the checked history of a finished run into a {@link LoadReport}. */
-final class ReportBuilder {
+public final class ReportBuilder {
     /** A p99.9 is within its limit if at most this share of the values is late. */
     private static final double MAX_LATE_SHARE = 0.001;
 
-    static final double MAX_INTERVAL_LATE_SHARE = 0.01;
     private static final int INTERVAL_SECONDS = 10;
 
     private final RunContext context;
@@ -100,7 +100,7 @@ final class ReportBuilder {
     }
 
     /** Slides the interval by one second. A run shorter than the interval is one interval. */
-    static double findWorstIntervalLateShare(List<ZoneMetrics> zones, int secondCount) {
+    public static double findWorstIntervalLateShare(List<ZoneMetrics> zones, int secondCount) {
         double worstShare = 0;
         for (int start = 0; start <= Math.max(0, secondCount - INTERVAL_SECONDS); start++) {
             long count = 0;
@@ -116,7 +116,7 @@ final class ReportBuilder {
         return worstShare;
     }
 
-    static List<String> findLimitFailures(
+    public static List<String> findLimitFailures(
             Map<String, Latency> authorizationByZone, Latency burst, double worstIntervalLateShare) {
         List<String> failures = new ArrayList<>();
         authorizationByZone.forEach((zone, latency) -> {
@@ -126,11 +126,11 @@ final class ReportBuilder {
             addLimitFailure(failures, "from zone " + zone, getLateShare(latency), MAX_LATE_SHARE);
         });
         addLimitFailure(failures, "on burst cards", getLateShare(burst), MAX_LATE_SHARE);
-        addLimitFailure(failures, "in the worst 10 s", worstIntervalLateShare, MAX_INTERVAL_LATE_SHARE);
+        addLimitFailure(failures, "in the worst 10 s", worstIntervalLateShare, ZoneMetrics.MAX_INTERVAL_LATE_SHARE);
         return failures;
     }
 
-    static boolean isSendDelayValid(Latency sendDelay) {
+    public static boolean isSendDelayValid(Latency sendDelay) {
         return sendDelay.count() > 0 && getLateShare(sendDelay) <= MAX_LATE_SHARE;
     }
 
@@ -144,7 +144,7 @@ final class ReportBuilder {
         return (double) latency.lateCount() / Math.max(1, latency.count());
     }
 
-    static Map<String, Latency> summarizeZones(List<String> zoneNames, List<ZoneMetrics> zones) {
+    public static Map<String, Latency> summarizeZones(List<String> zoneNames, List<ZoneMetrics> zones) {
         Map<String, Latency> latencyByZone = new LinkedHashMap<>();
         for (int index = 0; index < zones.size(); index++) {
             latencyByZone.put(
@@ -165,7 +165,7 @@ final class ReportBuilder {
         return summarizeSeries(zones, Set.of(series));
     }
 
-    static Latency summarizeSeries(List<ZoneMetrics> zones, Set<Series> seriesSet) {
+    public static Latency summarizeSeries(List<ZoneMetrics> zones, Set<Series> seriesSet) {
         Histogram total = SeriesRecorder.createHistogram();
         long lateCount = 0;
         for (ZoneMetrics zone : zones) {

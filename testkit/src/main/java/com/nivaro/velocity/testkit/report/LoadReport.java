@@ -3,7 +3,6 @@ package com.nivaro.velocity.testkit.report;
 import com.nivaro.velocity.testkit.ReportJson;
 import com.nivaro.velocity.testkit.history.Violation;
 import com.nivaro.velocity.testkit.history.ViolationKind;
-import com.nivaro.velocity.testkit.load.SurgeReport;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

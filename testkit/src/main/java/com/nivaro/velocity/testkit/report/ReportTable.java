@@ -1,6 +1,5 @@
 package com.nivaro.velocity.testkit.report;
 
-import com.nivaro.velocity.testkit.load.SurgeReport;
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
 import com.nivaro.velocity.testkit.report.LoadReport.Verification;
 import java.util.Formatter;

@@ -11,6 +11,9 @@ import java.util.concurrent.atomic.LongAdder;
 
 /** The measurements of one client zone. A request belongs to the second in which it was due. Thread-safe. */
 public final class ZoneMetrics {
+    /** The share of an interval's authorizations that may be late. */
+    public static final double MAX_INTERVAL_LATE_SHARE = 0.01;
+
     static final long MAX_SEND_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);

@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.testkit.report.GapTracker;
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
 import com.nivaro.velocity.testkit.report.SeriesRecorder;
+import com.nivaro.velocity.testkit.report.SurgeReport;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;

@@ -4,7 +4,7 @@ import com.hazelcast.map.EntryProcessor;
 import com.hazelcast.nio.ObjectDataInput;
 import com.hazelcast.nio.ObjectDataOutput;
 import com.hazelcast.nio.serialization.IdentifiedDataSerializable;
-import com.nivaro.velocity.testkit.load.PeerClient.Charge;
+import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Objects;

@@ -3,7 +3,7 @@ package com.nivaro.velocity.peers.hazelcast;
 import com.hazelcast.nio.ObjectDataInput;
 import com.hazelcast.nio.ObjectDataOutput;
 import com.hazelcast.nio.serialization.IdentifiedDataSerializable;
-import com.nivaro.velocity.testkit.load.PeerClient.Charge;
+import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;

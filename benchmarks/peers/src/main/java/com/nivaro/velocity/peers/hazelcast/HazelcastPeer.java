@@ -8,7 +8,7 @@ import com.hazelcast.map.IMap;
 import com.nivaro.velocity.peers.Peer;
 import com.nivaro.velocity.peers.PeerLab;
 import com.nivaro.velocity.peers.Settings;
-import com.nivaro.velocity.testkit.load.PeerClient;
+import com.nivaro.velocity.testkit.peer.PeerClient;
 import java.util.List;
 
 /** One member and one client, which connects to all members, in each zone. */

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.peers.kafka;
 
-import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 import org.apache.kafka.streams.processor.api.ContextualProcessor;

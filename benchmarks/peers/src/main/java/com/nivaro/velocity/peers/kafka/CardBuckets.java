@@ -1,6 +1,6 @@
 package com.nivaro.velocity.peers.kafka;
 
-import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import java.nio.ByteBuffer;
 
 /** A card's stored value: its non-empty 10 s buckets in ascending order, as (index, count, spend). */

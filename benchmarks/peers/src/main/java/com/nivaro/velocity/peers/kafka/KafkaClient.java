@@ -2,7 +2,7 @@ package com.nivaro.velocity.peers.kafka;
 
 import com.nivaro.velocity.peers.Peer;
 import com.nivaro.velocity.testkit.lab.LabTopology;
-import com.nivaro.velocity.testkit.load.PeerClient;
+import com.nivaro.velocity.testkit.peer.PeerClient;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;

@@ -3,7 +3,7 @@ package com.nivaro.velocity.peers.valkey;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.nivaro.velocity.client.NettyTransport;
-import com.nivaro.velocity.testkit.load.PeerClient;
+import com.nivaro.velocity.testkit.peer.PeerClient;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -2,7 +2,7 @@ package com.nivaro.velocity.peers.hazelcast;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.testkit.load.PeerClient.Charge;
+import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 

@@ -2,7 +2,7 @@ package com.nivaro.velocity.peers.kafka;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import org.junit.jupiter.api.Test;
 
 class CardBucketsTest {

@@ -1,7 +1,7 @@
-package com.nivaro.velocity.testkit.load;
+package com.nivaro.velocity.testkit.peer;
 
-import com.nivaro.velocity.testkit.load.PeerClient.Charge;
-import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
+import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,6 +1,5 @@
-package com.nivaro.velocity.testkit.load;
+package com.nivaro.velocity.testkit.report;
 
-import com.nivaro.velocity.testkit.report.ZoneMetrics;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,7 +17,7 @@ public record SurgeReport(
     private static final int RECOVERED_SECOND_COUNT = 3;
 
     /** Returns null if the workload has no surge. */
-    static @Nullable SurgeReport summarizeSurge(Workload workload, List<ZoneMetrics> zones) {
+    public static @Nullable SurgeReport summarizeSurge(Workload workload, List<ZoneMetrics> zones) {
         int surgeSeconds = (int) workload.surgeDuration().toSeconds();
         if (surgeSeconds == 0) {
             return null;
@@ -42,6 +41,6 @@ public record SurgeReport(
                 .sum();
         long lateCount =
                 zones.stream().mapToLong(zone -> zone.getLateCount(second)).sum();
-        return (double) lateCount <= ReportBuilder.MAX_INTERVAL_LATE_SHARE * (double) count;
+        return (double) lateCount <= ZoneMetrics.MAX_INTERVAL_LATE_SHARE * (double) count;
     }
 }

@@ -1,9 +1,9 @@
-package com.nivaro.velocity.testkit.load;
+package com.nivaro.velocity.testkit.peer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.testkit.load.PeerClient.Charge;
-import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
+import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.OutputStream;
 import java.io.PrintStream;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.testkit.load;
+package com.nivaro.velocity.testkit.peer;
 
 import java.util.UUID;
 import java.util.concurrent.CompletionStage;

@@ -1,8 +1,11 @@
-package com.nivaro.velocity.testkit.load;
+package com.nivaro.velocity.testkit.peer;
 
 import com.nivaro.velocity.protocol.ErrorCode;
-import com.nivaro.velocity.testkit.load.PeerClient.Charge;
-import com.nivaro.velocity.testkit.load.PeerClient.Totals;
+import com.nivaro.velocity.testkit.load.LoadRun;
+import com.nivaro.velocity.testkit.load.ProgressMonitor;
+import com.nivaro.velocity.testkit.load.ReportBuilder;
+import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
+import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
 import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
