@@ -110,6 +110,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "No move has finished in 30 minutes."
+      - alert: VelocityMoveBlocked
+        expr: velocity_moves_blocked > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Planned moves wait for a dead node or for disk space."
       - alert: VelocityBackupOverdue
         expr: velocity_backup_age_seconds > (velocity_backup_max_age_seconds > 0)
         labels: {severity: warning}

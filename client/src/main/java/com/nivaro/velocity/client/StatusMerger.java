@@ -58,6 +58,7 @@ final class StatusMerger {
         partitionsByProblem.forEach((problem, partitions) ->
                 problems.add("node %d, partitions %s: %s".formatted(node.id(), partitions, problem)));
         problems.addAll(SecurityProblems.listProblems(node.id(), counters));
+        problems.addAll(MoveProblems.listProblems(counters));
         nodes.add(describeNode(node, true, Collections.unmodifiableMap(counters)));
     }
 

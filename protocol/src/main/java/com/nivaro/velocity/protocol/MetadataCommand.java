@@ -26,6 +26,7 @@ public sealed interface MetadataCommand {
                                 ? Set.copyOf(reader.readList(input -> input.readEnum(SchemaRisk.class)))
                                 : Set.of());
             case FinalizeUpgrade.CODE -> new FinalizeUpgrade(reader.readVarInt());
+            case CancelMoves.CODE -> new CancelMoves();
             case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
             default -> throw new MalformedDataException("unknown metadata command %d".formatted(code));
         };
@@ -45,6 +46,16 @@ public sealed interface MetadataCommand {
             writer.writeByte(CODE)
                     .writeList(addedNodes, NodeAddress::write)
                     .writeList(drainedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId));
+        }
+    }
+
+    /** Drops the plan, takes back the running moves, and cancels the drain of each node that keeps a replica. */
+    record CancelMoves() implements MetadataCommand {
+        private static final int CODE = 20;
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(CODE);
         }
     }
 

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param removedNodeIds never used again, so that a removed node cannot return with its old data
  * @param schemas every version of the schema, oldest first
  * @param lastBackup null before the first backup
+ * @param formerAddresses those that a command has replaced, which no configuration file overrides the map with
  */
 public record MetadataState(
         long version,
@@ -29,7 +30,8 @@ public record MetadataState(
         List<Integer> removedNodeIds,
         List<SchemaSource> schemas,
         FeatureLevels featureLevels,
-        @Nullable LastBackup lastBackup) {
+        @Nullable LastBackup lastBackup,
+        List<NodeAddress> formerAddresses) {
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
         int founderChecksum = layout.getNodes().stream()
                 .map(node -> node.id() + ":" + node.zone())
@@ -43,7 +45,8 @@ public record MetadataState(
                 List.of(),
                 List.of(new SchemaSource(schemaText, false)),
                 FeatureLevels.createFinalized(FeatureRange.CURRENT_BUILD.maxLevel()),
-                null);
+                null,
+                List.of());
     }
 
     public static MetadataState read(ByteReader reader) {
@@ -55,7 +58,8 @@ public record MetadataState(
                 reader.readList(ByteReader::readVarInt),
                 readSchemas(reader),
                 reader.hasRemaining() ? FeatureLevels.read(reader) : FeatureLevels.FIRST,
-                reader.hasRemaining() && reader.readBoolean() ? LastBackup.read(reader) : null);
+                reader.hasRemaining() && reader.readBoolean() ? LastBackup.read(reader) : null,
+                reader.hasRemaining() ? reader.readList(NodeAddress::read) : List.of());
         if (state.schemas.isEmpty()) {
             throw new MalformedDataException("the metadata has no schema");
         }
@@ -80,6 +84,7 @@ public record MetadataState(
         if (lastBackup != null) {
             lastBackup.write(writer);
         }
+        writer.writeList(formerAddresses, NodeAddress::write);
     }
 
     /** The encoding of release 0.1.0 ends before the compiled forms, so its clients can read this one. */
@@ -95,6 +100,13 @@ public record MetadataState(
         return List.copyOf(compiledSources);
     }
 
+    /** Returns the map with the addresses of {@code configuredNodes}, except those that a command has replaced. */
+    public ClusterLayout resolveLayout(List<NodeAddress> configuredNodes) {
+        return layout.overrideAddresses(configuredNodes.stream()
+                .filter(node -> !formerAddresses.contains(node))
+                .toList());
+    }
+
     /** Returns the number of moves that are planned or in progress. */
     public int countRemainingMoves() {
         return plan.size()
@@ -103,11 +115,20 @@ public record MetadataState(
 
     public MetadataState withVersion(long newVersion) {
         return new MetadataState(
-                newVersion, founderChecksum, layout, plan, removedNodeIds, schemas, featureLevels, lastBackup);
+                newVersion,
+                founderChecksum,
+                layout,
+                plan,
+                removedNodeIds,
+                schemas,
+                featureLevels,
+                lastBackup,
+                formerAddresses);
     }
 
     public MetadataState withFounderChecksum(int checksum) {
-        return new MetadataState(version, checksum, layout, plan, removedNodeIds, schemas, featureLevels, lastBackup);
+        return new MetadataState(
+                version, checksum, layout, plan, removedNodeIds, schemas, featureLevels, lastBackup, formerAddresses);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
@@ -119,12 +140,21 @@ public record MetadataState(
                 removedNodeIds,
                 schemas,
                 featureLevels,
-                lastBackup);
+                lastBackup,
+                formerAddresses);
     }
 
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
         return new MetadataState(
-                version, founderChecksum, layout, plan, List.copyOf(nodeIds), schemas, featureLevels, lastBackup);
+                version,
+                founderChecksum,
+                layout,
+                plan,
+                List.copyOf(nodeIds),
+                schemas,
+                featureLevels,
+                lastBackup,
+                formerAddresses);
     }
 
     public MetadataState withSchemas(List<SchemaSource> newSchemas) {
@@ -136,15 +166,38 @@ public record MetadataState(
                 removedNodeIds,
                 List.copyOf(newSchemas),
                 featureLevels,
-                lastBackup);
+                lastBackup,
+                formerAddresses);
     }
 
     public MetadataState withFeatureLevels(FeatureLevels levels) {
-        return new MetadataState(version, founderChecksum, layout, plan, removedNodeIds, schemas, levels, lastBackup);
+        return new MetadataState(
+                version, founderChecksum, layout, plan, removedNodeIds, schemas, levels, lastBackup, formerAddresses);
     }
 
     public MetadataState withLastBackup(LastBackup backup) {
         return new MetadataState(
-                version, founderChecksum, layout, plan, removedNodeIds, schemas, featureLevels, backup);
+                version,
+                founderChecksum,
+                layout,
+                plan,
+                removedNodeIds,
+                schemas,
+                featureLevels,
+                backup,
+                formerAddresses);
+    }
+
+    public MetadataState withFormerAddresses(List<NodeAddress> addresses) {
+        return new MetadataState(
+                version,
+                founderChecksum,
+                layout,
+                plan,
+                removedNodeIds,
+                schemas,
+                featureLevels,
+                lastBackup,
+                List.copyOf(addresses));
     }
 }

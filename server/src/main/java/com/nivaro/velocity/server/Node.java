@@ -172,8 +172,9 @@ public final class Node implements AutoCloseable {
                 tls);
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
         ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context, storage);
-        MetadataThread metadata =
-                new MetadataThread(context, log, new MetadataFile(directory.getMetadataFile()), shards);
+        MetadataThread metadata = new MetadataThread(
+                context, log, new MetadataFile(directory.getMetadataFile()), shards, monitor::getDiskReport);
+        monitor.addCounterSource(metadata::addCounters);
         rebootPreparations.add(metadata::prepareReboot);
         monitor.addCounterSource(counters -> counters.put("is_unready", gateway != null && isServing() ? 0L : 1L));
         MetricsRegistry registry = register(new MetricsRegistry());

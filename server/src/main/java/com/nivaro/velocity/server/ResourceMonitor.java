@@ -2,7 +2,9 @@ package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.metadata.DiskReport;
 import com.nivaro.velocity.server.network.NodeResources;
+import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
@@ -17,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,9 +29,6 @@ import org.slf4j.LoggerFactory;
 final class ResourceMonitor implements NodeResources {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResourceMonitor.class);
 
-    private static final long MIN_DISK_RESERVE_BYTES = 32L << 20;
-    private static final long MAX_DISK_RESERVE_BYTES = 2L << 30;
-    private static final int DISK_RESERVE_DIVISOR = 20;
     /** The room for a purge takes at most the reciprocal of this of the volume. */
     private static final int PURGE_RESERVE_DIVISOR = 5;
 
@@ -52,6 +52,7 @@ final class ResourceMonitor implements NodeResources {
 
     private volatile long freeDiskBytes;
     private volatile long stateDiskBytes;
+    private volatile DiskReport diskReport;
 
     ResourceMonitor(NodeConfig config, Path stateDirectory, WriteAheadLog log) throws IOException {
         this.config = config;
@@ -59,8 +60,8 @@ final class ResourceMonitor implements NodeResources {
         this.log = log;
         disk = Files.getFileStore(stateDirectory);
         maxPurgeReserveBytes = disk.getTotalSpace() / PURGE_RESERVE_DIVISOR;
-        baseReserveBytes =
-                Math.clamp(disk.getTotalSpace() / DISK_RESERVE_DIVISOR, MIN_DISK_RESERVE_BYTES, MAX_DISK_RESERVE_BYTES);
+        baseReserveBytes = DiskReserve.computeBytes(disk);
+        diskReport = createDiskReport(Map.of());
     }
 
     @Override
@@ -136,6 +137,27 @@ final class ResourceMonitor implements NodeResources {
                         .mapToLong(ResourceMonitor::measureBytes)
                         .max()
                         .orElse(0));
+        diskReport = createDiskReport(listFiles(stateDirectory.toFile(), "partition-\\d{1,4}")
+                .collect(Collectors.toMap(
+                        partition -> Integer.valueOf(partition.getName().substring("partition-".length())),
+                        partition -> listFiles(partition, "store-\\d+|incoming")
+                                .mapToLong(ResourceMonitor::measureBytes)
+                                .max()
+                                .orElse(0))));
+    }
+
+    /** Returns the last measurement, whose free space and sizes are of the same moment. */
+    DiskReport getDiskReport() {
+        return diskReport;
+    }
+
+    private DiskReport createDiskReport(Map<Integer, Long> bytesByPartition) {
+        return new DiskReport(
+                stateDirectory.toFile().getUsableSpace(),
+                baseReserveBytes,
+                maxPurgeReserveBytes,
+                Math.max(0, log.getSizeLimitBytes() - log.getDiskBytes()),
+                bytesByPartition);
     }
 
     private long getDiskReserveBytes() {

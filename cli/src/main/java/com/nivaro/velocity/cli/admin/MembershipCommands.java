@@ -2,8 +2,11 @@ package com.nivaro.velocity.cli.admin;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.NodeState;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.testkit.cluster.ClusterScaler;
 import java.net.InetSocketAddress;
 import java.util.Collections;
@@ -79,7 +82,16 @@ final class MembershipCommands {
 
         @Override
         MetadataState changePlacement(VelocityClient client, ClusterScaler scaler) {
-            return waitOption.waitIfRequested(scaler, scaler.submitRebalance(List.of(), nodeIds));
+            MetadataState state = waitOption.waitIfRequested(scaler, scaler.submitRebalance(List.of(), nodeIds));
+            for (int nodeId : nodeIds) {
+                if (state.layout().findNode(nodeId) != null
+                        && state.layout().getNodeState(nodeId) == NodeState.ACTIVE) {
+                    throw new VelocityException(
+                            ErrorCode.INVALID_INPUT,
+                            "another command has cancelled the drain of node %s".formatted(nodeId));
+                }
+            }
+            return state;
         }
     }
 

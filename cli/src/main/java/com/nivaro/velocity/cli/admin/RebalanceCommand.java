@@ -15,13 +15,18 @@ public final class RebalanceCommand extends PlacementCommand {
     @Option(names = "--dry-run", description = "Print the moves, and make none.")
     private boolean isDryRun;
 
+    @Option(names = "--cancel", description = "Cancel all running and planned moves, and the drains that need them.")
+    private boolean isCancellation;
+
     @Mixin
     private WaitOption waitOption = new WaitOption();
 
     @Override
     MetadataState changePlacement(VelocityClient client, ClusterScaler scaler) {
-        MetadataState planned =
-                client.submitMetadataCommand(new MetadataCommand.Rebalance(List.of(), List.of()), isDryRun);
+        MetadataCommand command = isCancellation
+                ? new MetadataCommand.CancelMoves()
+                : new MetadataCommand.Rebalance(List.of(), List.of());
+        MetadataState planned = client.submitMetadataCommand(command, isDryRun);
         return isDryRun ? planned : waitOption.waitIfRequested(scaler, planned);
     }
 }

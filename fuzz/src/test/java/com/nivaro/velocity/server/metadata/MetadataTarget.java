@@ -16,6 +16,7 @@ import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.log.LogPoint;
 import java.util.List;
+import java.util.Map;
 
 /** Decodes a snapshot, or else a sequence of node reports and commands, which it evaluates and schedules. */
 public final class MetadataTarget implements FuzzTarget {
@@ -27,10 +28,16 @@ public final class MetadataTarget implements FuzzTarget {
         ByteWriter steps = new ByteWriter().writeBoolean(false);
         new MetadataCommand.Rebalance(List.of(node), List.of(1)).write(steps.writeByte(NodeAddress.NO_NODE));
         for (int nodeId = 1; nodeId <= node.id(); nodeId++) {
-            new NodeReport(2, List.of(new ReplicaReport(0, 4, 1000)), new FeatureRange(1, 2), FeatureLevels.FIRST)
+            new NodeReport(
+                            2,
+                            List.of(new ReplicaReport(0, 4, 1000)),
+                            new FeatureRange(1, 2),
+                            FeatureLevels.FIRST,
+                            new DiskReport(9000, 100, 200, 300, Map.of(0, 500L)))
                     .write(steps.writeByte(nodeId));
         }
         new MetadataCommand.FinalizeUpgrade(2).write(steps.writeByte(NodeAddress.NO_NODE));
+        new MetadataCommand.CancelMoves().write(steps.writeByte(NodeAddress.NO_NODE));
         new MetadataCommand.RemoveNodes(List.of(1)).write(steps.writeByte(NodeAddress.NO_NODE));
         ByteWriter snapshot = new ByteWriter().writeBoolean(true);
         new MetadataSnapshot(LogPoint.EMPTY, INITIAL_STATE).write(snapshot);

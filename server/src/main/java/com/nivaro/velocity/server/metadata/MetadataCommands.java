@@ -6,9 +6,12 @@ import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.NodeState;
+import com.nivaro.velocity.protocol.PlannedMove;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** Validates and evaluates commands. Only the leader does, one at a time, and it replicates the resulting state. */
@@ -26,6 +29,7 @@ final class MetadataCommands {
             case MetadataCommand.Rebalance rebalance -> rebalanceNodes(state, rebalance, observations);
             case MetadataCommand.FinalizeUpgrade upgrade ->
                 UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations);
+            case MetadataCommand.CancelMoves _ -> MoveScheduler.cancelMoves(state, observations);
             case MetadataCommand.RecordBackup record -> state.withLastBackup(record.backup());
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
             case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);
@@ -35,14 +39,54 @@ final class MetadataCommands {
     private static MetadataState rebalanceNodes(
             MetadataState state, MetadataCommand.Rebalance command, Observations observations) {
         ClusterLayout layout = state.layout();
+        Set<NodeAddress> formerAddresses = new LinkedHashSet<>(state.formerAddresses());
         for (NodeAddress node : command.addedNodes()) {
             requireValidNode(layout, state.removedNodeIds(), node);
+            if (layout.findNode(node.id()) != null) {
+                formerAddresses.add(layout.getNode(node.id()));
+                formerAddresses.add(layout.overrideAddresses(observations.getConfiguredNodes())
+                        .getNode(node.id()));
+                formerAddresses.remove(node);
+            }
             layout = layout.withNode(node, NodeState.ACTIVE);
         }
         for (int nodeId : command.drainedNodeIds()) {
             layout = markDraining(layout, nodeId);
         }
-        return state.withPlacement(layout, PlacementPlanner.computePlan(layout, observations));
+        List<PlannedMove> plan = PlacementPlanner.computePlan(layout, observations);
+        requireSpace(layout, plan, command.drainedNodeIds(), observations);
+        return state.withPlacement(layout, plan).withFormerAddresses(List.copyOf(formerAddresses));
+    }
+
+    /** A dead node is drained as far as its replicas fit, and so is a target, which thus cancels its moves. */
+    private static void requireSpace(
+            ClusterLayout layout, List<PlannedMove> plan, List<Integer> drainedNodeIds, Observations observations) {
+        DiskSpace space = new DiskSpace(layout, observations);
+        for (PlannedMove move : plan) {
+            int partition = move.partition();
+            int zoneIndex = layout.getZoneIndex(move.nodeId());
+            int sourceId = layout.getReplicas(partition).get(zoneIndex).id();
+            if (move.kind() != PlannedMove.Kind.REPLICA || move.nodeId() == sourceId) {
+                continue;
+            }
+            if (drainedNodeIds.contains(sourceId)
+                    && observations.isLive(sourceId)
+                    && !space.hasSpace(partition, sourceId, move.nodeId())) {
+                throw createRefusal(
+                        ("the replicas of node %s do not fit on the other nodes of zone %s: node %s has room for %s MiB more, "
+                                        + "besides its reserves and its log; enlarge its disk, or add a node to that zone first")
+                                .formatted(
+                                        sourceId,
+                                        layout.getZones().get(zoneIndex),
+                                        move.nodeId(),
+                                        Math.max(
+                                                        0,
+                                                        new DiskSpace(layout, observations)
+                                                                .getSpareBytes(move.nodeId(), false))
+                                                >> 20));
+            }
+            space.addReplica(partition, move.nodeId());
+        }
     }
 
     private static MetadataState removeNodes(MetadataState state, List<Integer> nodeIds, Observations observations) {
@@ -65,6 +109,9 @@ final class MetadataCommands {
         }
         boolean isPlanAffected = state.plan().stream().anyMatch(move -> nodeIds.contains(move.nodeId()));
         return state.withRemovedNodeIds(removedNodeIds)
+                .withFormerAddresses(state.formerAddresses().stream()
+                        .filter(node -> !nodeIds.contains(node.id()))
+                        .toList())
                 .withPlacement(
                         layout, isPlanAffected ? PlacementPlanner.computePlan(layout, observations) : state.plan());
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -33,6 +34,11 @@ public interface MetadataHost {
     void deleteLog(Runnable callback);
 
     List<ReplicaReport> getReplicaReports();
+
+    DiskReport getDiskReport();
+
+    /** Returns the nodes in this node's configuration file. */
+    List<NodeAddress> getConfiguredNodes();
 
     FeatureRange getSupportedLevels();
 

@@ -15,6 +15,7 @@ import com.nivaro.velocity.raft.quorum.Membership;
 import com.nivaro.velocity.server.metadata.MetadataMessenger.MessageType;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -41,6 +42,7 @@ public final class MetadataService {
     private boolean isStoring;
     private boolean isDeletingLog;
     private long nextReportNanos;
+    private Map<String, Long> counters = Map.of();
 
     /** {@code snapshot} is durable and in effect. Each start needs a new {@code randomSeed}. */
     public MetadataService(
@@ -49,7 +51,7 @@ public final class MetadataService {
         this.shardCount = shardCount;
         this.host = host;
         messenger = new MetadataMessenger(host);
-        observations = new Observations(nowNanos);
+        observations = new Observations(nowNanos, host.getConfiguredNodes());
         commands = new CommandQueue(host, observations, nowNanos);
         random = new SplittableRandom(randomSeed);
         state = snapshot.state();
@@ -94,6 +96,11 @@ public final class MetadataService {
         return replica == null ? null : replica.raft;
     }
 
+    /** Returns the counters of the moves that wait for an operator. Only the leader has any. The map never changes. */
+    public Map<String, Long> getCounters() {
+        return counters;
+    }
+
     /** Does all work that is due. Returns the instant at which to call it again if no input arrives. */
     public long poll(long nowNanos) {
         observations.advanceTime(nowNanos);
@@ -101,6 +108,11 @@ public final class MetadataService {
         if (nowNanos >= nextReportNanos) {
             nextReportNanos = nowNanos + REPORT_INTERVAL_NANOS;
             sendReports();
+            counters =
+                    replica != null && replica.raft.isOwner() && !state.plan().isEmpty()
+                            ? MoveScheduler.findBlockedMoves(state, observations)
+                                    .getCounters()
+                            : Map.of();
         }
         long deadlineNanos = nextReportNanos;
         if (replica != null) {
@@ -135,7 +147,8 @@ public final class MetadataService {
                 shardCount,
                 reports,
                 host.getSupportedLevels(),
-                durableSnapshot.state().featureLevels());
+                durableSnapshot.state().featureLevels(),
+                host.getDiskReport());
     }
 
     private void sendReport(int toNodeId, NodeReport report) {

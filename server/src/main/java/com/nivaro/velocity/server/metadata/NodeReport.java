@@ -15,7 +15,11 @@ import java.util.List;
  * @param storedLevels the feature levels in the node's durable copy of the metadata
  */
 record NodeReport(
-        int shardCount, List<ReplicaReport> replicas, FeatureRange supportedLevels, FeatureLevels storedLevels) {
+        int shardCount,
+        List<ReplicaReport> replicas,
+        FeatureRange supportedLevels,
+        FeatureLevels storedLevels,
+        DiskReport disk) {
     static NodeReport read(ByteReader reader) {
         int shardCount = reader.readVarInt();
         if (shardCount < 1 || shardCount > Limits.MAX_PARTITION_COUNT) {
@@ -26,12 +30,14 @@ record NodeReport(
                 shardCount,
                 reader.readList(ReplicaReport::read),
                 FeatureRange.read(reader),
-                FeatureLevels.read(reader));
+                FeatureLevels.read(reader),
+                DiskReport.read(reader));
     }
 
     void write(ByteWriter writer) {
         writer.writeVarLong(shardCount).writeList(replicas, ReplicaReport::write);
         supportedLevels.write(writer);
         storedLevels.write(writer);
+        disk.write(writer);
     }
 }

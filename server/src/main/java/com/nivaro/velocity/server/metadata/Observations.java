@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.HashMap;
 import java.util.List;
@@ -9,7 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What the nodes have reported: liveness, load and completed moves. It is not replicated. */
+/** What the nodes have reported: liveness, load, disk space and completed moves. It is not replicated. */
 final class Observations {
     private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long DEATH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -21,17 +22,23 @@ final class Observations {
 
     private final Map<Integer, NodeSample> samples = new HashMap<>();
     private final Map<Integer, Long> completedTargetVersions = new HashMap<>();
+    private final List<NodeAddress> configuredNodes;
     private final long startNanos;
     private long nowNanos;
 
     Observations(long nowNanos) {
+        this(nowNanos, List.of());
+    }
+
+    Observations(long nowNanos, List<NodeAddress> configuredNodes) {
+        this.configuredNodes = configuredNodes;
         startNanos = nowNanos;
         this.nowNanos = nowNanos;
     }
 
     /** Returns a copy for another thread. */
     Observations createCopy() {
-        Observations copy = new Observations(startNanos);
+        Observations copy = new Observations(startNanos, configuredNodes);
         copy.nowNanos = nowNanos;
         copy.samples.putAll(samples);
         copy.completedTargetVersions.putAll(completedTargetVersions);
@@ -69,6 +76,20 @@ final class Observations {
     boolean isDead(int nodeId) {
         NodeSample sample = samples.get(nodeId);
         return nowNanos - (sample == null ? startNanos : sample.receivedNanos()) >= DEATH_TIMEOUT_NANOS;
+    }
+
+    boolean hasReported(int nodeId) {
+        return samples.containsKey(nodeId);
+    }
+
+    DiskReport getDiskReport(int nodeId) {
+        NodeSample sample = samples.get(nodeId);
+        return sample == null ? DiskReport.UNLIMITED : sample.report().disk();
+    }
+
+    /** Returns the addresses in this node's configuration file. */
+    List<NodeAddress> getConfiguredNodes() {
+        return configuredNodes;
     }
 
     int getShardCount(int nodeId, int defaultCount) {

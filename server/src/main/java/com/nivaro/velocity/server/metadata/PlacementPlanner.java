@@ -16,11 +16,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
  * Plans the moves that empty the draining nodes and balance the others: replicas within each zone, then ownership. It
- * starts from the target placement, and makes only moves that narrow a gap by a margin, so a second plan is empty. See
+ * starts from the target placement, and makes only moves that narrow a gap by a margin, so a second plan is empty. It
+ * avoids dead nodes and full disks, unless a draining node has no other target. See
  * {@code journal/metadata.md}.
  */
 final class PlacementPlanner {
@@ -34,6 +36,8 @@ final class PlacementPlanner {
     private record Move(int partition, PlannedNode source, PlannedNode target) {}
 
     private final ClusterLayout layout;
+    private final Observations observations;
+    private final DiskSpace space;
     private final int[] weights;
     private final Map<Integer, PlannedNode> nodes = new TreeMap<>();
     /** By partition, then by zone. */
@@ -44,6 +48,8 @@ final class PlacementPlanner {
 
     private PlacementPlanner(ClusterLayout layout, Observations observations) {
         this.layout = layout;
+        this.observations = observations;
+        space = new DiskSpace(layout, observations);
         weights = computeWeights(layout, observations);
         // A node that has not started yet probably resembles the others.
         int defaultShardCount = layout.getNodes().stream()
@@ -104,8 +110,9 @@ final class PlacementPlanner {
         List<PlannedNode> zoneNodes = nodes.values().stream()
                 .filter(node -> node.zoneIndex == zoneIndex)
                 .toList();
-        List<PlannedNode> targets =
+        List<PlannedNode> activeNodes =
                 zoneNodes.stream().filter(node -> !node.isDraining).toList();
+        List<PlannedNode> targets = preferNodes(activeNodes, node -> !hasFailed(node));
         Map<Integer, PlannedMove> movesByPartition = new HashMap<>();
         for (Optional<Move> next = findReplicaMove(zoneNodes, targets);
                 next.isPresent();
@@ -121,17 +128,54 @@ final class PlacementPlanner {
                                 .id()
                         != move.nodeId())
                 .forEach(plan::add);
-        if (getNode(layout.getTargetReplicas(METADATA_PARTITION).get(zoneIndex)).isDraining) {
-            plan.add(new PlannedMove(PlannedMove.Kind.REPLICA, METADATA_PARTITION, targets.getFirst().id, 0));
+        PlannedNode source =
+                getNode(layout.getTargetReplicas(METADATA_PARTITION).get(zoneIndex));
+        if (source.isDraining) {
+            PlannedNode target = preferNodes(targets, node -> hasSpace(new Move(METADATA_PARTITION, source, node)))
+                    .getFirst();
+            plan.add(new PlannedMove(PlannedMove.Kind.REPLICA, METADATA_PARTITION, target.id, 0));
         }
     }
 
-    /** Returns the best move to a least loaded target, from a draining node or the most loaded one that has a move. */
+    /** Returns the nodes that meet {@code condition}, or all if none does. */
+    private static List<PlannedNode> preferNodes(List<PlannedNode> candidates, Predicate<PlannedNode> condition) {
+        List<PlannedNode> preferred = candidates.stream().filter(condition).toList();
+        return preferred.isEmpty() ? candidates : preferred;
+    }
+
+    /** A node that has just been added is silent too, because it starts only once it is in the map. */
+    private boolean hasFailed(PlannedNode node) {
+        return observations.isDead(node.id)
+                && (observations.hasReported(node.id)
+                        || !layout.getPartitions(node.id, 0, 1).isEmpty());
+    }
+
+    private boolean hasSpace(Move move) {
+        return space.hasSpace(move.partition, move.source.id, move.target.id);
+    }
+
+    /** A draining replica that fits nowhere is planned last, and waits for space. */
     private Optional<Move> findReplicaMove(List<PlannedNode> sources, List<PlannedNode> targets) {
-        int minWeight =
-                targets.stream().mapToInt(node -> node.replicaWeight).min().orElseThrow();
-        List<PlannedNode> lightestTargets =
-                targets.stream().filter(node -> node.replicaWeight == minWeight).toList();
+        int[] targetWeights = targets.stream()
+                .mapToInt(node -> node.replicaWeight)
+                .distinct()
+                .sorted()
+                .toArray();
+        for (int targetWeight : targetWeights) {
+            Optional<Move> move = findReplicaMove(sources, targets, targetWeight, this::hasSpace);
+            if (move.isPresent()) {
+                return move;
+            }
+        }
+        return findReplicaMove(sources, targets, targetWeights[0], move -> move.source.isDraining);
+    }
+
+    /** Returns the best move to a target of that weight, from a draining node or the most loaded one that has a move. */
+    private Optional<Move> findReplicaMove(
+            List<PlannedNode> sources, List<PlannedNode> targets, int targetWeight, Predicate<Move> isAllowed) {
+        List<PlannedNode> candidates = targets.stream()
+                .filter(node -> node.replicaWeight == targetWeight)
+                .toList();
         Comparator<Move> preference = Comparator.<Move>comparingInt(
                         move -> -move.source.countShardReplicas(move.partition))
                 .thenComparing(move -> !partitionCountByReplicaSet.containsKey(getReplicaSetAfter(move)))
@@ -142,9 +186,9 @@ final class PlacementPlanner {
                 .sorted(Comparator.comparingInt(node -> node.isDraining ? Integer.MIN_VALUE : -node.replicaWeight))
                 .flatMap(source -> source.getPartitions().stream()
                         .filter(partition ->
-                                source.isDraining || isWorthMoving(partition, source.replicaWeight - minWeight))
-                        .flatMap(partition ->
-                                lightestTargets.stream().map(target -> new Move(partition, source, target)))
+                                source.isDraining || isWorthMoving(partition, source.replicaWeight - targetWeight))
+                        .flatMap(partition -> candidates.stream().map(target -> new Move(partition, source, target)))
+                        .filter(isAllowed)
                         .min(preference)
                         .stream())
                 .findFirst();
@@ -159,6 +203,8 @@ final class PlacementPlanner {
                 .mapToInt(node -> node.getSlot(move.partition)));
         move.source.removeReplica(move.partition, weights[move.partition]);
         move.target.addReplica(move.partition, slot, weights[move.partition]);
+        space.removeReplica(move.partition, move.source.id);
+        space.addReplica(move.partition, move.target.id);
         replicas.set(move.partition, newSet);
         partitionCountByReplicaSet.computeIfPresent(oldSet, (set, count) -> count == 1 ? null : count - 1);
         partitionCountByReplicaSet.merge(newSet, 1, Integer::sum);

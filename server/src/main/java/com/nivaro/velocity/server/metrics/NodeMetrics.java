@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.metrics;
 
+import com.nivaro.velocity.client.MoveProblems;
 import com.nivaro.velocity.client.SchemaProblems;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.host.Operation;
@@ -153,6 +154,10 @@ public final class NodeMetrics {
                 "velocity_moves_planned",
                 "Moves of the cluster that have not started.",
                 context.view().getState().plan().size());
+        builder.addGauge(
+                "velocity_moves_blocked",
+                "Planned moves that wait for a dead node or for disk space; 0 except on the metadata leader.",
+                readCounters().applyAsLong(MoveProblems.BLOCKED_COUNT));
     }
 
     private int getActiveLevel() {

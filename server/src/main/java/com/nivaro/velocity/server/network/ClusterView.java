@@ -61,7 +61,7 @@ public final class ClusterView implements FeatureGate {
     private Version createVersion(MetadataState state, Schema earlierSchema) {
         ByteWriter writer = new ByteWriter();
         state.write(writer);
-        ClusterLayout layout = state.layout().overrideAddresses(configuredNodes);
+        ClusterLayout layout = state.resolveLayout(configuredNodes);
         layout.getNodes().forEach(node -> knownNodes.put(node.id(), node));
         return new Version(state, writer.toByteArray(), layout, earlierSchema.resolveHistory(state.schemas()));
     }

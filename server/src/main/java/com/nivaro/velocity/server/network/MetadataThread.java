@@ -2,10 +2,12 @@ package com.nivaro.velocity.server.network;
 
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
+import com.nivaro.velocity.client.MoveProblems;
 import com.nivaro.velocity.client.PacedEventLoop;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -14,6 +16,7 @@ import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.server.metadata.DiskReport;
 import com.nivaro.velocity.server.metadata.MetadataHost;
 import com.nivaro.velocity.server.metadata.MetadataService;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
@@ -39,6 +42,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -60,6 +64,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     private final WriteAheadLog wal;
     private final MetadataFile file;
     private final List<ShardThread> shards;
+    private final Supplier<DiskReport> diskReports;
     private final PacedEventLoop loop;
     private final ShardLog log;
     private final PeerLinks links;
@@ -71,12 +76,19 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     private @Nullable MetadataService service;
     private Consumer<ClusterLayout> layoutListener = layout -> {};
     private volatile List<ShardStatus.Replica> replicaStatuses = List.of();
+    private volatile Map<String, Long> serviceCounters = Map.of();
 
-    public MetadataThread(NetworkContext context, WriteAheadLog wal, MetadataFile file, List<ShardThread> shards) {
+    public MetadataThread(
+            NetworkContext context,
+            WriteAheadLog wal,
+            MetadataFile file,
+            List<ShardThread> shards,
+            Supplier<DiskReport> diskReports) {
         this.context = context;
         this.wal = wal;
         this.file = file;
         this.shards = shards;
+        this.diskReports = diskReports;
         loop = new PacedEventLoop(
                 new DefaultThreadFactory("metadata"),
                 MAX_WRITES_PER_SECOND,
@@ -105,6 +117,11 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     /** Returns the status of this node's replica of the metadata group, if it has one. */
     List<ShardStatus.Replica> getReplicaStatuses() {
         return replicaStatuses;
+    }
+
+    public void addCounters(Map<String, Long> counters) {
+        counters.put(MoveProblems.BLOCKED_COUNT, 0L);
+        counters.putAll(serviceCounters);
     }
 
     /** Hands leadership over, and stops seeking it. */
@@ -213,6 +230,16 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     }
 
     @Override
+    public DiskReport getDiskReport() {
+        return diskReports.get();
+    }
+
+    @Override
+    public List<NodeAddress> getConfiguredNodes() {
+        return context.config().layout().getNodes();
+    }
+
+    @Override
     public SchemaCommands getSchemaCommands() {
         return new SchemaCommands(
                 context.view().getSchema(), context.config().security().secret() != null);
@@ -261,6 +288,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         }
         long deadlineNanos = service.poll(nowNanos);
         log.submitBatch();
+        serviceCounters = service.getCounters();
         replicaStatuses = raft == null ? List.of() : List.of(describeReplica(raft, nowNanos));
         return Math.min(deadlineNanos, links.flushLinks(nowNanos));
     }

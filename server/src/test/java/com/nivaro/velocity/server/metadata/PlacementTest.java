@@ -4,23 +4,30 @@ import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.MoveProblems;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.NodeState;
 import com.nivaro.velocity.protocol.PlannedMove;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -28,14 +35,19 @@ import org.junit.jupiter.api.Test;
 class PlacementTest {
     private static final int PARTITION_COUNT = 48;
     private static final int SHARD_COUNT = 4;
+    private static final long PARTITION_BYTES = 100L << 20;
+    private static final long RESERVE_BYTES = 20L << 20;
 
     private final Observations observations = new Observations(0);
     private final Set<Integer> deadNodeIds = new HashSet<>();
+    private final Map<Integer, Long> capacityBytesByNode = new HashMap<>();
     private final long[] appliedBytes = new long[PARTITION_COUNT];
     private IntToLongFunction bytesPerSecond = partition -> 0;
     private MetadataState state =
             MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), PARTITION_COUNT, createNodes(1, 3)), "");
     private long nowNanos;
+    /** A live node to which no move completes. */
+    private int stalledNodeId;
 
     @Test
     void growsAndShrinksWithTheFewestMovesAndEvenShards() {
@@ -103,6 +115,90 @@ class PlacementTest {
     }
 
     @Test
+    void refusesADrainThatDoesNotFit() {
+        rebalance(createNodes(4, 4), List.of());
+        setCapacity(1, 47);
+        sendReports();
+
+        assertRefused(List.of(), List.of(4), "node 1 has room for 2300 MiB more");
+        setCapacity(1, 48);
+        assertThat(rebalance(List.of(), List.of(4))).isEqualTo(24);
+    }
+
+    @Test
+    void stopsAtTheCapacityOfANewNodeAndPlansAroundIt() {
+        setCapacity(4, 5);
+        submitCommand(new MetadataCommand.Rebalance(createNodes(4, 4), List.of()));
+        runRounds(30);
+
+        assertThat(state.layout().getPartitions(4, 0, 1)).hasSize(5);
+        assertThat(MoveScheduler.findBlockedMoves(state, observations).getCounters())
+                .isEqualTo(Map.of(MoveProblems.BLOCKED_COUNT, 19L, MoveProblems.FULL_NODE_ID, 4L));
+        assertThat(rebalance(List.of(), List.of())).isZero();
+        rebalance(createNodes(7, 7), List.of(1));
+        assertThat(state.layout().getPartitions(7, 0, 1)).hasSize(43);
+    }
+
+    @Test
+    void takesBackAMoveWhoseTargetRunsOutOfSpaceAndRepeatsItLater() {
+        startMovesToNode4();
+        setCapacity(4, 0);
+        stalledNodeId = 4;
+        runRounds(5);
+        assertThat(state.layout().getPartitions(4, 0, 1)).isEmpty();
+
+        setCapacity(4, 24);
+        stalledNodeId = 0;
+        runRounds(40);
+        assertThat(state.layout().getPartitions(4, 0, 1)).hasSize(24);
+    }
+
+    @Test
+    void cancelsRunningAndPlannedMovesAndTheDrain() {
+        startMovesToNode4();
+        stalledNodeId = 4;
+        submitCommand(new MetadataCommand.Rebalance(List.of(), List.of(1)));
+        submitCommand(new MetadataCommand.CancelMoves());
+        runRounds(1);
+
+        assertThat(state.countRemainingMoves()).isZero();
+        assertThat(state.layout().getPartitions(4, 0, 1)).isEmpty();
+        assertThat(state.layout().getNodeState(1)).isEqualTo(NodeState.ACTIVE);
+    }
+
+    @Test
+    void replacesADeadVoterWhileMovesWaitForADeadTargetInAnotherZone() {
+        startMovesToNode4();
+        deadNodeIds.addAll(List.of(2, 4));
+        submitCommand(new MetadataCommand.Rebalance(createNodes(5, 5), List.of(2)));
+        runRounds(60);
+
+        submitCommand(new MetadataCommand.RemoveNodes(List.of(2)));
+        assertThat(state.layout().getPartitions(5, 0, 1)).hasSize(PARTITION_COUNT);
+        assertThat(MoveScheduler.findBlockedMoves(state, observations).getCounters())
+                .containsEntry(MoveProblems.DEAD_NODE_ID, 4L);
+        submitCommand(new MetadataCommand.RemoveNodes(List.of(4)));
+        runRounds(20);
+        assertThat(state.countRemainingMoves()).isZero();
+    }
+
+    @Test
+    void prefersTheAddressOfTheLatestCommandToAnOutdatedConfiguration() {
+        List<NodeAddress> configuredNodes = createNodes(1, 3);
+        NodeAddress relocated = new NodeAddress(3, "c", "other", 3);
+        for (NodeAddress node : List.of(relocated, configuredNodes.getLast(), relocated)) {
+            submitCommand(new MetadataCommand.Rebalance(List.of(node), List.of()));
+            ByteWriter writer = new ByteWriter();
+            state.write(writer);
+            MetadataState decoded = MetadataState.read(new ByteReader(writer.toByteArray()));
+
+            assertThat(decoded.resolveLayout(configuredNodes).getNode(3)).isEqualTo(node);
+        }
+        NodeAddress reconfigured = new NodeAddress(3, "c", "third", 3);
+        assertThat(state.resolveLayout(List.of(reconfigured)).getNode(3)).isEqualTo(reconfigured);
+    }
+
+    @Test
     void refusesDangerousAndInvalidCommandsWithTheCause() {
         assertRefused(List.of(), List.of(1), "node 1 is the last active node of zone a");
         assertRefused(List.of(), List.of(9), "id=9 is not in the cluster");
@@ -152,6 +248,34 @@ class PlacementTest {
         return moveCount;
     }
 
+    private void startMovesToNode4() {
+        submitCommand(new MetadataCommand.Rebalance(createNodes(4, 4), List.of()));
+        runRounds(1);
+        assertThat(state.layout().getPartitions(4, 0, 1)).hasSize(2);
+    }
+
+    private void runRounds(int roundCount) {
+        for (int round = 0; round < roundCount; round++) {
+            sendReports();
+            state = MoveScheduler.advanceMoves(state, observations);
+        }
+    }
+
+    private void setCapacity(int nodeId, int replicaCount) {
+        capacityBytesByNode.put(nodeId, replicaCount * PARTITION_BYTES + 2 * RESERVE_BYTES);
+    }
+
+    /** A replica takes its space when its move is complete. */
+    private DiskReport measureDisk(int nodeId) {
+        Map<Integer, Long> bytesByPartition = state.layout().getPartitions(nodeId, 0, 1).stream()
+                .filter(partition -> state.layout()
+                        .getReplicas(partition)
+                        .contains(state.layout().getNode(nodeId)))
+                .collect(Collectors.toMap(partition -> partition, _ -> PARTITION_BYTES));
+        long freeBytes = capacityBytesByNode.getOrDefault(nodeId, 1L << 40) - bytesByPartition.size() * PARTITION_BYTES;
+        return new DiskReport(freeBytes, RESERVE_BYTES, 0, 0, bytesByPartition);
+    }
+
     private void sendReports() {
         nowNanos += TimeUnit.SECONDS.toNanos(1);
         observations.advanceTime(nowNanos);
@@ -165,7 +289,10 @@ class PlacementTest {
                     .mapToObj(partition -> new ReplicaReport(
                             partition,
                             layout.getTargetReplicas(partition).stream()
-                                            .anyMatch(target -> deadNodeIds.contains(target.id()))
+                                            .filter(target -> !layout.getReplicas(partition)
+                                                    .contains(target))
+                                            .anyMatch(target ->
+                                                    deadNodeIds.contains(target.id()) || target.id() == stalledNodeId)
                                     ? layout.getCompletedTargetVersion(partition)
                                     : layout.getTargetVersion(partition),
                             appliedBytes[partition % PARTITION_COUNT]))
@@ -173,7 +300,12 @@ class PlacementTest {
             if (!deadNodeIds.contains(node.id())) {
                 observations.addReport(
                         node.id(),
-                        new NodeReport(SHARD_COUNT, reports, FeatureRange.CURRENT_BUILD, FeatureLevels.FIRST));
+                        new NodeReport(
+                                SHARD_COUNT,
+                                reports,
+                                FeatureRange.CURRENT_BUILD,
+                                FeatureLevels.FIRST,
+                                measureDisk(node.id())));
             }
         }
     }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -127,6 +128,16 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
         return layout.getPartitions(id, 0, 1).stream()
                 .map(partition -> new ReplicaReport(partition, layout.getTargetVersion(partition), 0))
                 .toList();
+    }
+
+    @Override
+    public DiskReport getDiskReport() {
+        return DiskReport.UNLIMITED;
+    }
+
+    @Override
+    public List<NodeAddress> getConfiguredNodes() {
+        return List.of();
     }
 
     @Override

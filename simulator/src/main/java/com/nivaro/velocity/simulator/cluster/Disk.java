@@ -6,10 +6,12 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.quorum.Configuration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
@@ -107,6 +109,10 @@ public final class Disk {
         Arrays.fill(markedVerified, false);
         Arrays.fill(suspensionPeerIds, NodeAddress.NO_NODE);
         markerSequence = 0;
+    }
+
+    public Optional<Configuration> findConfiguration(int partition) {
+        return getFiles(partition).findConfiguration();
     }
 
     PartitionFiles getFiles(int partition) {

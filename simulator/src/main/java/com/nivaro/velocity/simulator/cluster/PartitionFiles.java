@@ -2,8 +2,10 @@ package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** What is durable of one replica. */
 final class PartitionFiles {
@@ -77,6 +79,17 @@ final class PartitionFiles {
                 readEntries(checkpoint.point().index() + 1, Long.MAX_VALUE),
                 isDamaged ? RecoveredLog.Condition.LOST : condition,
                 suspensionPeerId);
+    }
+
+    /** Returns the last configuration in the log or the checkpoint, unless the replica still has its first. */
+    Optional<Configuration> findConfiguration() {
+        return entries.reversed().stream()
+                .filter(LogEntry::isConfiguration)
+                .map(entry -> Configuration.decodePayload(entry.payload()))
+                .findFirst()
+                .or(() -> Optional.of(checkpoint.point())
+                        .filter(point -> point.configuration().length > 0)
+                        .map(point -> Configuration.decode(point.configuration())));
     }
 
     long getLastIndex() {

@@ -124,7 +124,7 @@ public final class SimulatedCluster implements AutoCloseable {
         return (nodeId - 1) % ClusterLayout.ZONE_COUNT;
     }
 
-    static NodeAddress createAddress(int nodeId) {
+    public static NodeAddress createAddress(int nodeId) {
         return new NodeAddress(nodeId, "zone" + (getZoneIndex(nodeId) + 1), "node" + nodeId, 1);
     }
 

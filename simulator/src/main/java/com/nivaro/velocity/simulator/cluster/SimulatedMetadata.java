@@ -24,6 +24,7 @@ public final class SimulatedMetadata {
     private final ClusterLayout initialLayout;
     private final Set<Integer> unreachableNodeIds = new HashSet<>();
     private ClusterLayout layout;
+    private boolean isDriven;
 
     SimulatedMetadata(SimulatedCluster cluster, ClusterLayout initialLayout, SplittableRandom random) {
         this.cluster = cluster;
@@ -54,6 +55,18 @@ public final class SimulatedMetadata {
             setLayout(layout.withTargetReplica(group, successor.id(), 0).withCompletedMove(group));
         }
         setLayout(layout.withoutNode(nodeId));
+    }
+
+    /** Distributes the map of another scheduler. From then on, this model completes no move itself. */
+    public void replaceLayout(ClusterLayout newLayout) {
+        isDriven = true;
+        if (newLayout.getVersion() > layout.getVersion()) {
+            List<Integer> movingPartitions = listMovingPartitions();
+            setLayout(newLayout);
+            movingPartitions.stream()
+                    .filter(partition -> !layout.isMoving(partition))
+                    .forEach(this::recordCompletion);
+        }
     }
 
     /** An unreachable node neither gets maps nor reports moves. */
@@ -106,10 +119,16 @@ public final class SimulatedMetadata {
 
     private void receiveReport(ReplicaReport report) {
         int partition = report.partition();
-        if (layout.isMoving(partition) && report.completedTargetVersion() == layout.getTargetVersion(partition)) {
+        if (!isDriven
+                && layout.isMoving(partition)
+                && report.completedTargetVersion() == layout.getTargetVersion(partition)) {
             layout = layout.withCompletedMove(partition);
-            cluster.countEvent("completed_moves");
-            cluster.getObserver().onMoveCompleted(partition);
+            recordCompletion(partition);
         }
+    }
+
+    private void recordCompletion(int partition) {
+        cluster.countEvent("completed_moves");
+        cluster.getObserver().onMoveCompleted(partition);
     }
 }

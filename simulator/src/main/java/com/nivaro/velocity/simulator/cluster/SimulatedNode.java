@@ -165,7 +165,7 @@ public final class SimulatedNode {
         }
     }
 
-    List<ReplicaReport> getReplicaReports() {
+    public List<ReplicaReport> getReplicaReports() {
         return shards.stream()
                 .flatMap(shard -> shard.getShard().getReplicaReports().stream())
                 .toList();

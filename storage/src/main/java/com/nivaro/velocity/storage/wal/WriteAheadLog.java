@@ -105,6 +105,10 @@ public final class WriteAheadLog implements AutoCloseable {
         return segments.getSizeLimitBytes();
     }
 
+    public long getDiskBytes() {
+        return segments.getDiskBytes();
+    }
+
     /** {@code listener} gets the nanoseconds of each group commit, on the writer thread, and must not block. */
     public void setSyncListener(LongConsumer listener) {
         writer.setSyncListener(listener);
