@@ -9,7 +9,7 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.server.backup.BackupServer;
-import com.nivaro.velocity.storage.file.DiskFullException;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -136,7 +136,10 @@ public final class ReplicaStorage implements PartitionStorage {
         try {
             stored.store().writeCheckpoint(point, cut);
             return true;
-        } catch (DiskFullException exception) {
+        } catch (IOException failure) {
+            if (IoErrorKind.classifyFailure(failure) != IoErrorKind.NO_SPACE) {
+                throw failure;
+            }
             return false;
         }
     }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.LocalizedNames;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
@@ -33,6 +34,7 @@ public final class CheckpointStorage implements AutoCloseable {
     private final Pacer transferPacer;
     private final DeferredFileDeleter trash;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
+    private volatile long filterBudgetBytes = Long.MAX_VALUE;
     private long sampledCheckpointBytes;
     private double checkpointBytesPerSecond;
 
@@ -64,6 +66,11 @@ public final class CheckpointStorage implements AutoCloseable {
         }
         stores.put(partition, store);
         return store;
+    }
+
+    /** Limits the growth of the key filters. Each open store gets an equal share of {@code byteCount}. */
+    public void setFilterBudgetBytes(long byteCount) {
+        filterBudgetBytes = byteCount;
     }
 
     /** Returns the partitions that have a directory in {@code directory}, or what an interrupted deletion has left. */
@@ -132,8 +139,19 @@ public final class CheckpointStorage implements AutoCloseable {
             Manifest.createEmpty(partition).writeTo(temporaryDirectory, writePacer);
             Directories.renameDurably(temporaryDirectory, paths.root());
         }
-        LocalizedNames.renameFiles(paths.root());
-        return new PartitionStore(
-                partition, paths, rocksResources.getOptions(), writePacer, transferPacer, trash, wasDamaged);
+        try {
+            LocalizedNames.renameFiles(paths.root());
+            return new PartitionStore(
+                    partition,
+                    paths,
+                    rocksResources.getOptions(),
+                    writePacer,
+                    transferPacer,
+                    trash,
+                    () -> filterBudgetBytes / Math.max(1, stores.size()),
+                    wasDamaged);
+        } catch (IOException failure) {
+            throw IoErrorKind.translateFailure(paths.root(), failure);
+        }
     }
 }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
 
 /**
@@ -34,13 +35,16 @@ final class KeyFilter implements AutoCloseable {
 
     private final Path directory;
     private final Pacer pacer;
+    private final LongSupplier limitBytes;
     private volatile BloomFilter[] filters = {};
 
     /** Keeps the compiler from removing loads that only fill the cache. Races on it are harmless. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    KeyFilter(Path directory, Pacer pacer) {
+    /** At {@code limitBytes} the last stage takes all further keys, and more absent keys then cost a lookup. */
+    KeyFilter(Path directory, Pacer pacer, LongSupplier limitBytes) {
+        this.limitBytes = limitBytes;
         this.directory = directory;
         this.pacer = pacer;
     }
@@ -95,14 +99,18 @@ final class KeyFilter implements AutoCloseable {
      */
     List<FilterStage> addHashes(List<FilterStage> committedStages, long[] hashes, long sequence) throws IOException {
         List<FilterStage> stages = new ArrayList<>(committedStages);
-        if (stages.isEmpty() || stages.getLast().keyCount() + hashes.length > getCapacity(stages.getLast())) {
+        long spareLineCount = limitBytes.getAsLong() / BloomFilter.LINE_BYTES
+                - stages.stream().mapToLong(FilterStage::lineCount).sum();
+        if (stages.isEmpty()
+                || (stages.getLast().keyCount() + hashes.length > getCapacity(stages.getLast())
+                        && spareLineCount >= stages.getLast().lineCount())) {
             if (!stages.isEmpty() && !stages.getLast().logSequences().isEmpty()) {
                 writeImage(stages, stages.getLast().keyCount(), sequence);
             }
             // A failed attempt may have left the next filter in memory already.
             BloomFilter next = filters.length > stages.size()
                     ? filters[stages.size()]
-                    : appendFilter(chooseLineCount(stages, hashes.length));
+                    : appendFilter(chooseLineCount(stages, hashes.length, spareLineCount));
             int lineCount = (int) (next.getBits().byteSize() / BloomFilter.LINE_BYTES);
             stages.add(new FilterStage(lineCount, 0, 0, 0, List.of()));
         }
@@ -137,12 +145,14 @@ final class KeyFilter implements AutoCloseable {
     }
 
     /** Small filters grow fast, to keep stages few; large ones by half, to keep unused memory low. */
-    private static int chooseLineCount(List<FilterStage> stages, int addedKeyCount) {
+    private static int chooseLineCount(List<FilterStage> stages, int addedKeyCount, long spareLineCount) {
         long totalKeyCount =
                 addedKeyCount + stages.stream().mapToLong(FilterStage::keyCount).sum();
         long smallCapacity = Math.clamp(totalKeyCount * 8, MIN_STAGE_KEY_COUNT, SMALL_STAGE_KEY_COUNT);
         long capacity = Math.max(Math.max(smallCapacity, totalKeyCount / 2), addedKeyCount);
-        return (int) Math.min(Math.ceilDiv(capacity, KEYS_PER_LINE), FilterStage.MAX_LINE_COUNT);
+        long lineCount = Math.ceilDiv(capacity, KEYS_PER_LINE);
+        // The stage that reaches the limit is overfilled later, so it gets all the remaining memory.
+        return Math.clamp(2 * lineCount > spareLineCount ? spareLineCount : lineCount, 1, FilterStage.MAX_LINE_COUNT);
     }
 
     private BloomFilter appendFilter(int lineCount) {

@@ -7,8 +7,8 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
-import com.nivaro.velocity.storage.file.DiskFullException;
 import com.nivaro.velocity.storage.file.DiskReserve;
+import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -22,6 +22,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 import org.slf4j.Logger;
@@ -30,9 +31,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The durable state of one partition as of its last checkpoint. Thread-safe. Calls block, except where noted.
  *
- * <p>{@link DiskFullException} means that the call may be repeated. {@link DamagedStoreException} means that the next
- * open resets the partition. After any other {@link IOException} of {@link #writeCheckpoint}, such as a failed fsync,
- * the process must stop.
+ * <p>Every call may be repeated after an {@link IOException}: an attempt writes new files, so a failed fsync leaves
+ * nothing in doubt. After a {@link DamagedStoreException} the store needs {@link #receiveCheckpoint}.
  */
 public final class PartitionStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionStore.class);
@@ -42,6 +42,7 @@ public final class PartitionStore implements AutoCloseable {
     private final Pacer writePacer;
     private final Pacer transferPacer;
     private final DeferredFileDeleter trash;
+    private final LongSupplier filterLimitBytes;
     private final boolean wasDamaged;
     private final CheckpointSender sender;
     private final CheckpointReceiver receiver;
@@ -74,6 +75,7 @@ public final class PartitionStore implements AutoCloseable {
             Pacer writePacer,
             Pacer transferPacer,
             DeferredFileDeleter trash,
+            LongSupplier filterLimitBytes,
             boolean wasDamaged)
             throws IOException {
         this.paths = paths;
@@ -81,6 +83,7 @@ public final class PartitionStore implements AutoCloseable {
         this.writePacer = writePacer;
         this.transferPacer = transferPacer;
         this.trash = trash;
+        this.filterLimitBytes = filterLimitBytes;
         this.wasDamaged = wasDamaged;
         if (Files.exists(paths.getDamageMarker())) {
             throw new DamagedStoreException(paths.getDamageMarker() + " records damage that an earlier process found");
@@ -91,7 +94,8 @@ public final class PartitionStore implements AutoCloseable {
         paths.deleteObsoleteFiles(manifest);
         sender = new CheckpointSender(trash::discardPath);
         receiver = new CheckpointReceiver(paths.getIncoming());
-        store = StoreDirectory.openDirectory(paths.getStore(manifest), manifest, rocksOptions, writePacer, trash);
+        store = StoreDirectory.openDirectory(
+                paths.getStore(manifest), manifest, rocksOptions, writePacer, trash, filterLimitBytes);
     }
 
     /** Returns whether opening found damage and reset the partition to empty. */
@@ -162,7 +166,7 @@ public final class PartitionStore implements AutoCloseable {
                 try {
                     commitManifest(current.prepareCheckpoint(manifest, point, cut));
                 } catch (IOException failure) {
-                    if (DiskFullException.isDiskFull(failure)) {
+                    if (IoErrorKind.classifyFailure(failure) == IoErrorKind.NO_SPACE) {
                         // Discards the partial files, so that they do not keep the last free space from the WAL.
                         completeCheckpoint(current);
                     }
@@ -201,7 +205,7 @@ public final class PartitionStore implements AutoCloseable {
             completeCheckpoint(current);
             RecordExpiry latest =
                     shortenedExpiry != null && shortenedExpiry.logTime() >= expiry.logTime() ? shortenedExpiry : expiry;
-            purge = new StorePurge(current, directory, rocksOptions, latest, transferPacer);
+            purge = new StorePurge(current, directory, rocksOptions, latest, transferPacer, filterLimitBytes);
             return purge;
         })) {
             started.copyDatabase();
@@ -385,7 +389,8 @@ public final class PartitionStore implements AutoCloseable {
     private StoreDirectory openAndCommit(Manifest next, boolean verifiesRecords) throws IOException {
         StoreDirectory opened = null;
         try {
-            opened = StoreDirectory.openDirectory(paths.getStore(next), next, rocksOptions, writePacer, trash);
+            opened = StoreDirectory.openDirectory(
+                    paths.getStore(next), next, rocksOptions, writePacer, trash, filterLimitBytes);
             if (verifiesRecords) {
                 opened.getDatabase().verifyChecksums();
             }
@@ -428,6 +433,14 @@ public final class PartitionStore implements AutoCloseable {
 
     private void completeCheckpoint(StoreDirectory current) throws IOException {
         restoreManifest();
+        if (current.getDatabase().needsReopening()) {
+            storeLock.writeLock().lock();
+            try {
+                current.getDatabase().reopenDatabase();
+            } finally {
+                storeLock.writeLock().unlock();
+            }
+        }
         current.completeCheckpoint(manifest);
     }
 
@@ -456,18 +469,27 @@ public final class PartitionStore implements AutoCloseable {
         lock.lock();
         try {
             return action.applyTo(getOpenStore());
-        } catch (DamagedStoreException damage) {
-            recordDamage(damage);
-            throw damage;
         } catch (IOException failure) {
-            throw DiskFullException.isDiskFull(failure) ? new DiskFullException(failure) : failure;
+            IOException translated = IoErrorKind.translateFailure(paths.root(), failure);
+            if (translated instanceof DamagedStoreException damage) {
+                recordDamage(damage);
+            }
+            throw translated;
         } finally {
             lock.unlock();
         }
     }
 
     private void recordDamage(DamagedStoreException damage) {
+        if (!hasDamage) {
+            LOGGER.error(
+                    "partition {} needs a copy from another replica: {}", manifest.partition(), damage.getMessage());
+        }
         hasDamage = true;
+        if (IoErrorKind.classifyFailure(damage) == IoErrorKind.DEVICE_ERROR) {
+            // The device may recover, and the next open would then discard intact files.
+            return;
+        }
         try {
             Files.write(paths.getDamageMarker(), new byte[0]);
             Directories.syncPath(paths.root());

@@ -45,8 +45,8 @@ public final class RecordDatabase implements AutoCloseable {
         if (startEmpty) {
             Directories.deleteRecursively(directory);
             Files.createDirectory(directory);
-        } else if (!Files.exists(directory.resolve("CURRENT"))) {
-            throw new DamagedStoreException(directory + " holds no database");
+        } else {
+            verifyCurrentFile(directory);
         }
         Options options = new Options(sharedOptions).setCreateIfMissing(startEmpty);
         try {
@@ -74,7 +74,7 @@ public final class RecordDatabase implements AutoCloseable {
         }
     }
 
-    /** Verifies {@code CURRENT} of an open database. It has no checksum, and {@link #linkFiles} does not read it. */
+    /** Verifies {@code CURRENT} of a database. It has no checksum, and {@link #linkFiles} does not read it. */
     static void verifyCurrentFile(Path directory) throws IOException {
         Path path = directory.resolve("CURRENT");
         try {

@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
 
@@ -30,17 +31,24 @@ final class StoreDirectory implements AutoCloseable {
     private final RecordDatabase database;
     private final KeyFilter keyFilter;
 
-    private StoreDirectory(Path path, Pacer pacer, DeferredFileDeleter trash, RecordDatabase database) {
+    private StoreDirectory(
+            Path path, Pacer pacer, DeferredFileDeleter trash, RecordDatabase database, LongSupplier filterLimitBytes) {
         this.path = path;
         this.pacer = pacer;
         this.trash = trash;
         this.database = database;
-        keyFilter = new KeyFilter(path, pacer);
+        keyFilter = new KeyFilter(path, pacer, filterLimitBytes);
     }
 
     /** Verifies everything but RocksDB's data blocks, and completes an interrupted checkpoint. */
     static StoreDirectory openDirectory(
-            Path path, Manifest manifest, Options options, Pacer pacer, DeferredFileDeleter trash) throws IOException {
+            Path path,
+            Manifest manifest,
+            Options options,
+            Pacer pacer,
+            DeferredFileDeleter trash,
+            LongSupplier filterLimitBytes)
+            throws IOException {
         if (manifest.checkpoint() == null) {
             Files.createDirectories(path);
             Directories.syncPath(path.resolveSibling("."));
@@ -49,7 +57,11 @@ final class StoreDirectory implements AutoCloseable {
         }
         Path databasePath = path.resolve(RecordDatabase.DIRECTORY_NAME);
         var store = new StoreDirectory(
-                path, pacer, trash, RecordDatabase.openDatabase(databasePath, options, manifest.recordSequence() == 0));
+                path,
+                pacer,
+                trash,
+                RecordDatabase.openDatabase(databasePath, options, manifest.recordSequence() == 0),
+                filterLimitBytes);
         try {
             store.keyFilter.loadStages(manifest.filterStages());
             store.replayWindowChunks(manifest, _ -> {});

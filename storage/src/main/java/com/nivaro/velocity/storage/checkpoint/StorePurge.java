@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Options;
@@ -48,7 +49,13 @@ final class StorePurge implements AutoCloseable {
     private long purgeTime = RecordExpiry.NEVER;
 
     /** Starts from the current records of {@code source}, which must not change during the call. */
-    StorePurge(StoreDirectory source, Path emptyDirectory, Options options, RecordExpiry expiry, Pacer pacer)
+    StorePurge(
+            StoreDirectory source,
+            Path emptyDirectory,
+            Options options,
+            RecordExpiry expiry,
+            Pacer pacer,
+            LongSupplier filterLimitBytes)
             throws IOException {
         directory = emptyDirectory;
         this.options = options;
@@ -57,7 +64,7 @@ final class StorePurge implements AutoCloseable {
         source.getDatabase().linkFiles(getSourceDatabase());
         target = Files.createDirectory(directory.resolve("target"));
         database = RecordDatabase.openDatabase(target.resolve(RecordDatabase.DIRECTORY_NAME), options, true);
-        keyFilter = new KeyFilter(target, pacer);
+        keyFilter = new KeyFilter(target, pacer, filterLimitBytes);
     }
 
     /** Retains the record file of a committed checkpoint. A failure ends the purge, not the checkpoint. */
