@@ -125,6 +125,6 @@ public final class NodeHello {
 
     private int computeFounderChecksum() {
         return view.getState().founderChecksum()
-                ^ Long.hashCode(view.getSchema().getFirstVersion().getFingerprint());
+                ^ Long.hashCode(view.getSchema().getOriginChecksum());
     }
 }
