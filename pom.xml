@@ -9,6 +9,7 @@
 
   <modules>
     <module>protocol</module>
+    <module>transport</module>
     <module>client</module>
     <module>ingest</module>
     <module>connector-kafka</module>

@@ -9,6 +9,9 @@
   <artifactId>velocity-client</artifactId>
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
+    <shaded.package>com.nivaro.velocity.client.shaded</shaded.package>
+    <shaded.library.prefix>com_nivaro_velocity_client_shaded</shaded.library.prefix>
+    <shaded.reduces.pom>false</shaded.reduces.pom>
   </properties>
   <dependencies>
     <dependency>
@@ -17,17 +20,14 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-handler</artifactId>
+      <groupId>com.nivaro.velocity</groupId>
+      <artifactId>velocity-transport</artifactId>
+      <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.netty</groupId>
-      <artifactId>netty-transport-classes-epoll</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-transport-native-epoll</artifactId>
-      <classifier>linux-x86_64</classifier>
+      <artifactId>netty-tcnative-boringssl-static</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.jctools</groupId>
@@ -55,6 +55,96 @@
           </systemPropertyVariables>
         </configuration>
       </plugin>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <!-- Otherwise a second build would shade the shaded jar. -->
+          <forceCreation>true</forceCreation>
+        </configuration>
+      </plugin>
+      <!-- Applications keep their own version of Netty, because the jar holds a relocated one. -->
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.2</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <createDependencyReducedPom>${shaded.reduces.pom}</createDependencyReducedPom>
+              <dependencyReducedPomLocation>${project.build.directory}/reduced-pom.xml</dependencyReducedPomLocation>
+              <artifactSet>
+                <includes>
+                  <include>com.nivaro.velocity:velocity-transport</include>
+                  <include>io.netty:*</include>
+                  <include>org.jctools:*</include>
+                </includes>
+              </artifactSet>
+              <relocations>
+                <relocation>
+                  <pattern>com.nivaro.velocity.transport</pattern>
+                  <shadedPattern>${shaded.package}.transport</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>com.nivaro.velocity.client.PacedEventLoop</pattern>
+                  <shadedPattern>${shaded.package}.transport.PacedEventLoop</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>io.netty</pattern>
+                  <shadedPattern>${shaded.package}.io.netty</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.jctools</pattern>
+                  <shadedPattern>${shaded.package}.org.jctools</shadedPattern>
+                </relocation>
+                <!-- Netty derives the names of its native libraries from the prefix of its package. -->
+                <relocation>
+                  <pattern>META-INF/native/libnetty</pattern>
+                  <shadedPattern>META-INF/native/lib${shaded.library.prefix}_netty</shadedPattern>
+                  <rawString>true</rawString>
+                </relocation>
+              </relocations>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>**/module-info.class</exclude>
+                    <exclude>META-INF/INDEX.LIST</exclude>
+                    <exclude>META-INF/io.netty.versions.properties</exclude>
+                    <exclude>META-INF/native/*.dll</exclude>
+                    <exclude>META-INF/native/*.jnilib</exclude>
+                    <exclude>META-INF/native-image/**</exclude>
+                    <exclude>META-INF/services/**</exclude>
+                  </excludes>
+                </filter>
+              </filters>
+              <transformers>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer"/>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.IncludeResourceTransformer">
+                  <resource>META-INF/license/Apache-2.0.txt</resource>
+                  <file>${project.basedir}/../distribution/src/main/files/licenses/Apache-2.0.txt</file>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <!-- The published POM omits the libraries that the jar holds. -->
+    <profile>
+      <id>release</id>
+      <activation>
+        <property>
+          <name>velocity.release</name>
+        </property>
+      </activation>
+      <properties>
+        <shaded.reduces.pom>true</shaded.reduces.pom>
+      </properties>
+    </profile>
+  </profiles>
 </project>

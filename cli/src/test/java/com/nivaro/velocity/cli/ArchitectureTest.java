@@ -24,6 +24,7 @@ class ArchitectureTest {
     private static final String ROOT = "com.nivaro.velocity";
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(new ImportOption.DoNotIncludeTests())
+            .withImportOption(location -> !location.contains("/client/shaded/"))
             .importPackages(ROOT);
     private static final String[] CORE_PACKAGES = getPackages("raft processor engine");
 
@@ -41,7 +42,8 @@ class ArchitectureTest {
     @ParameterizedTest(name = "{0} uses only {1}")
     @CsvSource({
         "protocol, protocol",
-        "client, protocol",
+        "transport, transport",
+        "client, protocol transport",
         "checker, protocol",
         "testkit, protocol client checker",
         "ingest, protocol client",
@@ -50,7 +52,7 @@ class ArchitectureTest {
         "processor, protocol",
         "engine, protocol raft processor",
         "storage, protocol raft processor",
-        "server, protocol client raft processor engine storage",
+        "server, protocol transport client raft processor engine storage",
         "cli, protocol client processor server testkit ingest kafka"
     })
     void modulesDependOnlyOnTheListedModules(String module, String allowedModules) {

@@ -3,12 +3,12 @@ package com.nivaro.velocity.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.TlsFiles;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.testkit.cluster.LocalAuthority;
 import com.nivaro.velocity.testkit.os.Programs;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
@@ -74,7 +74,7 @@ final class NodeCertificateTest {
         SSLEngine serverEngine = authority.createSslContext(peerCertificateName).createSSLEngine();
         serverEngine.setUseClientMode(false);
         try (NodeTls tls = createNodeTls("own")) {
-            SslHandler handler = TlsHandlers.createClientHandler(tls, PEER_HOST, 1);
+            SslHandler handler = TlsHandlers.createClientHandler(tls.createEngine(PEER_HOST, 1));
             EmbeddedChannel client = new EmbeddedChannel(handler);
             EmbeddedChannel server = new EmbeddedChannel(new SslHandler(serverEngine));
             while (!client.outboundMessages().isEmpty()

@@ -8,6 +8,8 @@ import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
+import com.nivaro.velocity.transport.NettyTransport;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -121,7 +123,7 @@ record ClusterInitializer(ClientOptions options) {
             if (options.tls() != null) {
                 context.pipeline()
                         .addFirst(TlsHandlers.createClientHandler(
-                                options.tls(), server.getHostString(), server.getPort()));
+                                options.tls().createEngine(server.getHostString(), server.getPort())));
             } else if (options.credential() != null) {
                 options.credential()
                         .requirePlaintextAllowed(

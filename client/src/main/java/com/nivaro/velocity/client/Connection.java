@@ -12,6 +12,8 @@ import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Welcome;
+import com.nivaro.velocity.transport.NettyTransport;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -262,7 +264,8 @@ final class Connection {
         try {
             newChannel
                     .pipeline()
-                    .addFirst(TlsHandlers.createClientHandler(tls, address.getHostString(), address.getPort()));
+                    .addFirst(TlsHandlers.createClientHandler(
+                            tls.createEngine(address.getHostString(), address.getPort())));
             return true;
         } catch (RuntimeException exception) {
             replaceSocket(newChannel, "cannot create a TLS engine: " + exception);

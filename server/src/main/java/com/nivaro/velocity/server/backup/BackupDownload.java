@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.backup;
 
-import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -13,6 +12,7 @@ import com.nivaro.velocity.server.network.peer.NodeSocket;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.EOFException;

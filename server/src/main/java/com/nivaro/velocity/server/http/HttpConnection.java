@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.tls.NodeTls;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

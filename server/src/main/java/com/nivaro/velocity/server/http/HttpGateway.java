@@ -1,11 +1,11 @@
 package com.nivaro.velocity.server.http;
 
-import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import com.nivaro.velocity.server.network.DescriptorBudget;
 import com.nivaro.velocity.server.security.NodeSecurity;
 import com.nivaro.velocity.server.tls.NodeTls;
+import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.Channel;

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -12,6 +11,7 @@ import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.tls.NodeTls;
+import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;

@@ -1,9 +1,9 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.client.ClientTls;
-import com.nivaro.velocity.client.NettyTransport;
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.transport.NettyTransport;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -63,7 +63,7 @@ public final class ChannelStreams implements AutoCloseable {
         ChannelStreams streams = new ChannelStreams(channel, new byte[0]);
         channel.pipeline().addLast(streams.createHandler());
         if (tls != null) {
-            channel.pipeline().addFirst(TlsHandlers.createClientHandler(tls, node.host(), node.port()));
+            channel.pipeline().addFirst(TlsHandlers.createClientHandler(tls.createEngine(node.host(), node.port())));
         }
         return streams;
     }

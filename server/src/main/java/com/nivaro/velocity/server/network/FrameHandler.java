@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.server.threads.FatalErrors;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;

@@ -1,13 +1,13 @@
 package com.nivaro.velocity.server.tls;
 
 import com.nivaro.velocity.client.ClientTls;
-import com.nivaro.velocity.client.NettyTransport;
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.TlsFiles;
+import com.nivaro.velocity.transport.NettyTransport;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.tls;
 
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.TlsFiles;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;

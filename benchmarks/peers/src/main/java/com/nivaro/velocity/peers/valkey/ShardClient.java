@@ -2,8 +2,8 @@ package com.nivaro.velocity.peers.valkey;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.testkit.peer.PeerClient;
+import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;

@@ -2,12 +2,12 @@ package com.nivaro.velocity.peers.valkey;
 
 import static com.nivaro.velocity.testkit.lab.LabTopology.ZONES;
 
-import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.peers.Peer;
 import com.nivaro.velocity.peers.PeerLab;
 import com.nivaro.velocity.peers.Settings;
 import com.nivaro.velocity.testkit.os.Programs;
 import com.nivaro.velocity.testkit.peer.PeerClient;
+import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.EventLoop;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.server.network.peer;
 
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.tls.NodeTls;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -41,7 +41,7 @@ final class OutgoingHandshake extends ChannelInboundHandlerAdapter {
     }
 
     private void startHandshake(NodeTls tls, NodeAddress node) {
-        SslHandler handler = TlsHandlers.createClientHandler(tls, node.host(), node.port());
+        SslHandler handler = TlsHandlers.createClientHandler(tls.createEngine(node.host(), node.port()));
         channel.pipeline().addLast(this).addFirst(handler);
         handler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {

@@ -1,8 +1,6 @@
 package com.nivaro.velocity.server.network.peer;
 
-import com.nivaro.velocity.client.NettyTransport;
 import com.nivaro.velocity.client.SecurityProblems;
-import com.nivaro.velocity.client.TlsHandlers;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -13,6 +11,8 @@ import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.Sockets;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.tls.NodeTls;
+import com.nivaro.velocity.transport.NettyTransport;
+import com.nivaro.velocity.transport.TlsHandlers;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.client;
+package com.nivaro.velocity.transport;
 
 import io.netty.handler.ssl.NotSslRecordException;
 import io.netty.handler.ssl.SslHandler;
@@ -17,8 +17,7 @@ public final class TlsHandlers {
 
     private TlsHandlers() {}
 
-    public static SslHandler createClientHandler(ClientTls tls, String host, int port) {
-        SSLEngine engine = tls.createEngine(host, port);
+    public static SslHandler createClientHandler(SSLEngine engine) {
         engine.setUseClientMode(true);
         engine.setSSLParameters(restrictClientParameters(engine.getSSLParameters()));
         return limitCloseTime(new SslHandler(engine));
@@ -51,7 +50,7 @@ public final class TlsHandlers {
         return description;
     }
 
-    static Throwable findRootCause(Throwable failure) {
+    public static Throwable findRootCause(Throwable failure) {
         Throwable cause = failure.getCause();
         return cause == null ? failure : findRootCause(cause);
     }

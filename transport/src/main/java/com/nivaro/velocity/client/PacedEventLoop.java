@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.transport.NettyTransport;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
 import java.util.concurrent.ThreadFactory;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.client;
+package com.nivaro.velocity.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
