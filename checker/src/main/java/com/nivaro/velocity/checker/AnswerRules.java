@@ -6,9 +6,15 @@ import com.nivaro.velocity.protocol.Position;
 public final class AnswerRules {
     private AnswerRules() {}
 
-    /** Returns whether a read's labels are allowed by its {@code maxStalenessMillis}. */
-    public static boolean isWithinStalenessBound(long maxStalenessMillis, boolean isStale, long stalenessMillis) {
-        return stalenessMillis <= maxStalenessMillis && (maxStalenessMillis > 0 || !isStale);
+    /** Returns whether a read's labels are allowed by its {@code maxStalenessMillis}. A partial answer must be stale, by any amount. */
+    public static boolean isWithinStalenessBound(
+            long maxStalenessMillis, boolean isStale, long stalenessMillis, boolean isPartial) {
+        return isPartial ? isStale : stalenessMillis <= maxStalenessMillis && (maxStalenessMillis > 0 || !isStale);
+    }
+
+    /** Returns how stale a source may be in a stale answer: by the label, and unless it is named as missing also by the bound. */
+    public static long getSourceStalenessMillis(long maxStalenessMillis, long stalenessMillis, boolean isMissing) {
+        return isMissing ? stalenessMillis : Math.min(stalenessMillis, maxStalenessMillis);
     }
 
     /** Returns whether a read at {@code position} was served before {@code minimum}, a position of its token. */

@@ -23,6 +23,7 @@ final class EventCalls {
     private static final int APPEND_FLAG_EXCLUDE_CURRENT = 2;
     private static final int APPEND_FLAG_DECISION = 4;
     private static final int READ_FLAG_SOURCES = 1;
+    private static final int READ_FLAG_ALLOW_PARTIAL = 2;
     private static final int TYPICAL_APPEND_BYTES = 80;
 
     private EventCalls() {}
@@ -82,7 +83,8 @@ final class EventCalls {
             Call call, StreamCodec stream, String keyName, String keyValue, ReadOptions options) {
         int keyIndex = stream.getKeyIndex(keyName);
         ByteWriter query = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(keyIndex);
-        query.writeByte(options.listSources() ? READ_FLAG_SOURCES : 0);
+        query.writeByte((options.listSources() ? READ_FLAG_SOURCES : 0)
+                | (options.allowPartial() ? READ_FLAG_ALLOW_PARTIAL : 0));
         int keyOffset = query.getSize();
         stream.writeKeyValue(query, keyIndex, keyValue);
         int keyPartition = ClusterLayout.findPartition(
@@ -102,7 +104,8 @@ final class EventCalls {
                             header.stale(),
                             header.stalenessMillis(),
                             nodeId,
-                            call.cluster().getClusterId());
+                            call.cluster().getClusterId(),
+                            options.allowPartial() ? answer.readList(ByteReader::readVarInt) : List.of());
                 });
     }
 

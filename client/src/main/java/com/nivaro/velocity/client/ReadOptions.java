@@ -16,13 +16,16 @@ import org.jspecify.annotations.Nullable;
  * @param listSources whether an answer for a secondary key lists the source offsets that it reflects
  * @param timeout null for the client's timeout
  * @param pinnedNodeId the only node to ask, with no hedging; {@link NodeAddress#NO_NODE} lets the client choose
+ * @param allowPartial whether a read of a secondary key is answered without the source partitions that are unavailable;
+ *     see {@link ReadResult#missingSources}
  */
 public record ReadOptions(
         long maxStalenessMillis,
         @Nullable Token minPosition,
         boolean listSources,
         @Nullable Duration timeout,
-        int pinnedNodeId) {
+        int pinnedNodeId,
+        boolean allowPartial) {
     public static final ReadOptions DEFAULTS = new ReadOptions(0, null, false, null, NodeAddress.NO_NODE);
 
     /** Accepts any staleness, so that only {@code minPosition} constrains the answer. About 35,000 years. */
@@ -37,29 +40,45 @@ public record ReadOptions(
         maxStalenessMillis = Math.min(maxStalenessMillis, UNLIMITED_STALENESS_MILLIS);
     }
 
+    /** Creates options that need every source. */
+    public ReadOptions(
+            long maxStalenessMillis,
+            @Nullable Token minPosition,
+            boolean listSources,
+            @Nullable Duration timeout,
+            int pinnedNodeId) {
+        this(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, false);
+    }
+
     public ReadOptions withMaxStaleness(Duration maxStaleness) {
         return withMaxStalenessMillis(TimeUnit.MILLISECONDS.convert(maxStaleness));
     }
 
     public ReadOptions withMaxStalenessMillis(long millis) {
-        return new ReadOptions(millis, minPosition, listSources, timeout, pinnedNodeId);
+        return new ReadOptions(millis, minPosition, listSources, timeout, pinnedNodeId, allowPartial);
     }
 
     /** Adds {@code token} to the minimum positions that are already set. */
     public ReadOptions withMinPosition(Token token) {
         Token merged = minPosition == null ? token : minPosition.merge(token);
-        return new ReadOptions(maxStalenessMillis, merged, listSources, timeout, pinnedNodeId);
+        return new ReadOptions(maxStalenessMillis, merged, listSources, timeout, pinnedNodeId, allowPartial);
     }
 
     public ReadOptions withSources() {
-        return new ReadOptions(maxStalenessMillis, minPosition, true, timeout, pinnedNodeId);
+        return new ReadOptions(maxStalenessMillis, minPosition, true, timeout, pinnedNodeId, allowPartial);
     }
 
     public ReadOptions withTimeout(Duration requestTimeout) {
-        return new ReadOptions(maxStalenessMillis, minPosition, listSources, requestTimeout, pinnedNodeId);
+        return new ReadOptions(
+                maxStalenessMillis, minPosition, listSources, requestTimeout, pinnedNodeId, allowPartial);
     }
 
     public ReadOptions withPinnedNode(int nodeId) {
-        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, nodeId);
+        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, nodeId, allowPartial);
+    }
+
+    /** Accepts an answer for a secondary key that names {@linkplain ReadResult#missingSources missing sources}. */
+    public ReadOptions withPartialAllowed() {
+        return new ReadOptions(maxStalenessMillis, minPosition, listSources, timeout, pinnedNodeId, true);
     }
 }

@@ -5,10 +5,12 @@ import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /** Records each authorization and scores it on the last five minutes of its card and its merchant. */
 public final class FraudScorer {
@@ -19,9 +21,16 @@ public final class FraudScorer {
     private static final long MAX_CARD_TESTING_MEAN_CENTS = 200;
 
     private final VelocityClient client;
+    private final Duration merchantTimeout;
 
     public FraudScorer(VelocityClient client) {
+        this(client, Duration.ofSeconds(1));
+    }
+
+    /** After {@code merchantTimeout} without the merchant's totals, an authorization is scored on its card alone. */
+    public FraudScorer(VelocityClient client, Duration merchantTimeout) {
         this.client = client;
+        this.merchantTimeout = merchantTimeout;
     }
 
     /**
@@ -37,11 +46,7 @@ public final class FraudScorer {
                         .with("amount", amountCents));
         Aggregates cardTotals = append.aggregates();
 
-        // The token makes the answer include this event. The staleness bound lets this zone's replica answer alone.
-        ReadOptions options =
-                ReadOptions.DEFAULTS.withMinPosition(append.getToken()).withMaxStaleness(Duration.ofSeconds(1));
-        Aggregates merchantTotals =
-                client.read(STREAM, "merchant", merchant, options).aggregates();
+        Aggregates merchantTotals = findMerchantTotals(merchant, append);
 
         List<String> violatedRules = new ArrayList<>();
         if (cardTotals.getLong("count_5m") > MAX_CARD_COUNT) {
@@ -50,12 +55,36 @@ public final class FraudScorer {
         if (cardTotals.getLong("spend_5m") > MAX_CARD_SPEND_CENTS) {
             violatedRules.add("card_spend");
         }
-        long merchantCount = merchantTotals.getLong("count_5m");
-        if (merchantCount >= MIN_CARD_TESTING_COUNT
-                && merchantTotals.getLong("spend_5m") <= merchantCount * MAX_CARD_TESTING_MEAN_CENTS) {
+        if (merchantTotals != null && indicatesCardTesting(merchantTotals)) {
             violatedRules.add("card_testing_at_merchant");
         }
         return violatedRules;
+    }
+
+    /** Returns null if the merchant's partition is unavailable. */
+    private @Nullable Aggregates findMerchantTotals(String merchant, AppendResult append) {
+        // The token makes the answer include this event. The staleness bound lets this zone's replica answer alone, and
+        // a partial answer does not wait for the partitions of other cards while they are unavailable.
+        ReadOptions options = ReadOptions.DEFAULTS
+                .withMinPosition(append.getToken())
+                .withMaxStaleness(Duration.ofSeconds(1))
+                .withPartialAllowed()
+                .withTimeout(merchantTimeout);
+        try {
+            return client.read(STREAM, "merchant", merchant, options).aggregates();
+        } catch (VelocityException exception) {
+            if (!exception.getCode().isRetryable()) {
+                throw exception;
+            }
+            System.err.println("scoring on the card's totals alone: " + exception.getMessage());
+            return null;
+        }
+    }
+
+    private static boolean indicatesCardTesting(Aggregates merchantTotals) {
+        long count = merchantTotals.getLong("count_5m");
+        return count >= MIN_CARD_TESTING_COUNT
+                && merchantTotals.getLong("spend_5m") <= count * MAX_CARD_TESTING_MEAN_CENTS;
     }
 
     /** Scores a burst on one card, and then many small charges at one merchant. */

@@ -149,7 +149,7 @@ final class Workload {
 
     private void readBack(Append charge, List<Position> minPositions) {
         long maxStalenessMillis = random.nextBoolean() ? 0 : 1 + random.nextLong(1L << random.nextInt(2, 12));
-        Bounds bounds = new Bounds(maxStalenessMillis, minPositions);
+        Bounds bounds = new Bounds(maxStalenessMillis, minPositions, random.nextInt(3) == 0);
         Read read = switch (random.nextInt(5)) {
             case 0, 1 -> new ReadAggregates(false, charge.card(), bounds);
             case 2, 3 -> new ReadAggregates(true, charge.merchant(), bounds);

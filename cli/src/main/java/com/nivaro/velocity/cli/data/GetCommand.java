@@ -43,6 +43,12 @@ public final class GetCommand extends ClientCommand {
     @Option(names = "--max-staleness", paramLabel = "DURATION", description = "Accept an answer this old (default: 0).")
     private Duration maxStaleness = Duration.ZERO;
 
+    @Option(
+            names = "--allow-partial",
+            description =
+                    "For a secondary key, answer without the source partitions that are unavailable, and list them.")
+    private boolean allowsPartial;
+
     @Option(names = "--node", paramLabel = "ID", description = "Ask only this node.")
     private int nodeId = NodeAddress.NO_NODE;
 
@@ -57,6 +63,13 @@ public final class GetCommand extends ClientCommand {
                 ReadOptions.DEFAULTS.withMaxStaleness(maxStaleness).withPinnedNode(nodeId);
         for (String token : tokens) {
             options = options.withMinPosition(Token.parse(token));
+        }
+        if (allowsPartial) {
+            if (printsState || eventId != null) {
+                throw new IllegalArgumentException(
+                        "--allow-partial applies to aggregates, not to --state or --event-id");
+            }
+            options = options.withPartialAllowed();
         }
         if (printsState) {
             if (eventId != null) {

@@ -18,6 +18,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,10 @@ public final class ReadQueue {
     private static final long SCAN_INTERVAL_NANOS_PER_READ = 500;
 
     private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+    /** Several background rounds. No read that allows a partial answer waits for a source whose last proof is older. */
+    private static final long SOURCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private static final long NO_ROUND = Long.MAX_VALUE;
     private static final int POSITIONS_PER_WEIGHT = 64;
 
@@ -40,6 +45,9 @@ public final class ReadQueue {
         final int weight;
         final char keyFingerprint;
         long requiredRound = NO_ROUND;
+
+        /** From then on, a read that allows a partial answer waits for no source. */
+        long partialAnswerNanos;
 
         /** The checkpointed value of each record key, valid while no further checkpoint has completed. */
         List<byte @Nullable []> checkpointedRecords = List.of();
@@ -113,6 +121,7 @@ public final class ReadQueue {
         int weight = Math.max(1, prepared.getRecordKeys().length) + bounds.partitions().length / POSITIONS_PER_WEIGHT;
         PendingRead read = new PendingRead(
                 admission.admitRequest(request, weight, pendingWeight), bounds, prepared, freshness, weight);
+        read.partialAnswerNanos = nowNanos + (request.deadlineNanos() - nowNanos) / 2;
         // Renewing the proof at half the bound keeps a stream of bounded-stale reads from ever waiting.
         if (!isWithin(freshness, bounds.maxStalenessNanos() / 2, nowNanos) || !bounds.arePositionsReached(freshness)) {
             read.requiredRound = freshness.requestRound();
@@ -170,21 +179,45 @@ public final class ReadQueue {
         boolean current = withinBound
                 || (read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint)
                         && (context.clock().isKnown() || !read.prepared.hasAggregates()));
-        if (current && read.bounds.arePositionsReached(read.freshness)) {
+        List<Integer> missingSources = current ? List.of() : findMissingSources(read, nowNanos);
+        if (missingSources != null && read.bounds.arePositionsReached(read.freshness)) {
             if (read.prepared.getRecordKeys().length == 0
                     || read.checkpointIndex == checkpointer.getCheckpointIndex()) {
-                answerRead(read, withinBound, nowNanos);
+                answerRead(read, withinBound || !missingSources.isEmpty(), missingSources, nowNanos);
             } else {
                 lookUpRecords(read);
             }
         } else if (nowNanos < read.request.deadlineNanos()) {
             pendingWeight += read.weight;
             waitingReads.add(read);
-        } else if (current) {
+        } else if (missingSources != null) {
             read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica did not reach min_position in time");
         } else {
             read.request.refuse(ErrorCode.NO_QUORUM, "the replica could not confirm in time that it is current");
         }
+    }
+
+    /** Returns the sources that a partial answer lacks, or null if {@code read} cannot get one now. */
+    private @Nullable List<Integer> findMissingSources(PendingRead read, long nowNanos) {
+        // A replica that is not current itself refuses, so that the client asks one that lacks fewer sources.
+        if (!read.prepared.allowsPartialAnswer()
+                || !read.prepared.isSecondaryKey()
+                || !context.clock().isKnown()
+                || !isWithin(primaryFreshness, SOURCE_TIMEOUT_NANOS, nowNanos)) {
+            return null;
+        }
+        List<Integer> missingSources = new ArrayList<>();
+        for (int source = 0; source < context.getLayout().getPartitionCount(); source++) {
+            long freshNanos = secondaryFreshness.getSourceFreshInstantNanos(source);
+            if (!isWithin(freshNanos, read.bounds.maxStalenessNanos(), nowNanos)
+                    && !secondaryFreshness.isConfirmedBySource(source, read.requiredRound, read.keyFingerprint)) {
+                if (freshNanos > nowNanos - SOURCE_TIMEOUT_NANOS && nowNanos < read.partialAnswerNanos) {
+                    return null;
+                }
+                missingSources.add(source);
+            }
+        }
+        return missingSources.isEmpty() ? null : missingSources;
     }
 
     private void lookUpRecords(PendingRead read) {
@@ -202,7 +235,7 @@ public final class ReadQueue {
         });
     }
 
-    private void answerRead(PendingRead read, boolean stale, long nowNanos) {
+    private void answerRead(PendingRead read, boolean stale, List<Integer> missingSources, long nowNanos) {
         byte[][] keys = read.prepared.getRecordKeys();
         byte[] @Nullable [] stored = new byte[keys.length][];
         for (int index = 0; index < keys.length; index++) {
@@ -210,7 +243,7 @@ public final class ReadQueue {
             stored[index] = recent != null ? recent : read.checkpointedRecords.get(index);
         }
         long asOf = Math.max(state.getLogTime(), context.clock().getTimeMillis());
-        long stalenessMillis = stale ? Math.ceilDiv(nowNanos - getFreshNanos(read.freshness), 1_000_000) : 0;
+        long stalenessMillis = stale ? computeStalenessMillis(read.freshness, asOf, nowNanos) : 0;
         read.request.answer(writer -> {
             writer.writeVarLong(state.getEpoch())
                     .writeVarLong(state.getOffset())
@@ -221,19 +254,33 @@ public final class ReadQueue {
             if (read.prepared.hasAggregates() && context.clock().findProblem(state.getLogTime()) != null) {
                 AggregateValues.markAllIncomplete(writer, bodyOffset);
             }
+            if (read.prepared.allowsPartialAnswer()) {
+                writer.writeList(missingSources, (source, out) -> out.writeVarLong(source));
+            }
         });
     }
 
+    /** Without a measurable proof of every source, a partial answer promises nothing since time 0. */
+    private long computeStalenessMillis(Freshness freshness, long asOf, long nowNanos) {
+        long freshNanos = limitToKnownTime(freshness.getFreshInstantNanos());
+        return context.clockSampler().canMeasureSince(freshNanos)
+                ? Math.ceilDiv(nowNanos - freshNanos, 1_000_000)
+                : asOf;
+    }
+
     private boolean isWithin(Freshness freshness, long maxStalenessNanos, long nowNanos) {
-        if (maxStalenessNanos == 0) {
-            return false;
-        }
-        long freshNanos = getFreshNanos(freshness);
-        return context.clockSampler().canMeasureSince(freshNanos) && nowNanos - freshNanos <= maxStalenessNanos;
+        return maxStalenessNanos > 0 && isWithin(freshness.getFreshInstantNanos(), maxStalenessNanos, nowNanos);
+    }
+
+    private boolean isWithin(long proofNanos, long maxStalenessNanos, long nowNanos) {
+        long freshNanos = limitToKnownTime(proofNanos);
+        return maxStalenessNanos > 0
+                && context.clockSampler().canMeasureSince(freshNanos)
+                && nowNanos - freshNanos <= maxStalenessNanos;
     }
 
     /** A cut-off replica answers as of the last cluster time that it knew, which is as stale as its state. */
-    private long getFreshNanos(Freshness freshness) {
-        return Math.min(freshness.getFreshInstantNanos(), context.clock().getKnownNanos());
+    private long limitToKnownTime(long proofNanos) {
+        return Math.min(proofNanos, context.clock().getKnownNanos());
     }
 }

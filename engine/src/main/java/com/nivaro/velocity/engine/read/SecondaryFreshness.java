@@ -103,6 +103,12 @@ final class SecondaryFreshness implements Freshness {
         return Math.max(confirmedOffsets[partition], state.getDeliveredOffset(partition)) >= offset;
     }
 
+    /** Like {@link #getFreshInstantNanos}, for the deltas of one source. */
+    long getSourceFreshInstantNanos(int source) {
+        confirmSource(source);
+        return confirmedRounds[source];
+    }
+
     private long getConfirmedRound() {
         if (confirmedAtOffset != state.getOffset()) {
             confirmedAtOffset = state.getOffset();
@@ -115,7 +121,7 @@ final class SecondaryFreshness implements Freshness {
         return confirmedRound;
     }
 
-    private boolean isConfirmedBySource(int source, long round, char keyFingerprint) {
+    boolean isConfirmedBySource(int source, long round, char keyFingerprint) {
         if (confirmedRounds[source] >= round) {
             return true;
         }

@@ -17,6 +17,11 @@ public interface PreparedRead {
     /** Returns whether the answer depends on deltas from other partitions. */
     boolean isSecondaryKey();
 
+    /** Returns whether the answer ends with a list of missing sources, which the caller writes. */
+    default boolean allowsPartialAnswer() {
+        return false;
+    }
+
     /** Returns the {@linkplain KeyFingerprints fingerprint} of the deltas that can change the answer. */
     default char getKeyFingerprint() {
         return KeyFingerprints.ANY_KEY;

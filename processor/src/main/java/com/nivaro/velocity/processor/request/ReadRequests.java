@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Validates the read requests of {@code docs/protocol.md} and writes their answers, with the schema at that later time. */
 public final class ReadRequests {
     private static final int FLAG_LIST_SOURCES = 1;
+    private static final int FLAG_ALLOW_PARTIAL = 2;
     private static final byte[][] NO_RECORD_KEYS = {};
 
     /** A page of the outcome feed ends with the outcome that takes it to this size. */
@@ -73,11 +74,17 @@ public final class ReadRequests {
                     "key %s has been dropped from stream %s"
                             .formatted(stream.keys().get(keyIndex).name(), stream.name()));
         }
-        boolean listsSources = RequestValidator.readFlag(body, FLAG_LIST_SOURCES) && keyIndex > 0;
+        int flags = RequestValidator.readFlags(body, FLAG_LIST_SOURCES | FLAG_ALLOW_PARTIAL);
+        boolean listsSources = (flags & FLAG_LIST_SOURCES) != 0 && keyIndex > 0;
         int keyOffset = validator.validateLocalKey(body, stream.keys().get(keyIndex));
         byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
         return new AggregatesRead(
-                components.windows(), stream.id(), keyIndex, key, listsSources ? components.inbox() : null);
+                components.windows(),
+                stream.id(),
+                keyIndex,
+                key,
+                listsSources ? components.inbox() : null,
+                (flags & FLAG_ALLOW_PARTIAL) != 0);
     }
 
     private PreparedRead prepareEventRead(ByteReader body) {
@@ -138,7 +145,9 @@ public final class ReadRequests {
             int streamId,
             int keyIndex,
             byte[] key,
-            @Nullable Inbox sources) implements PreparedRead {
+            @Nullable Inbox sources,
+            boolean allowsPartialAnswer)
+            implements PreparedRead {
         @Override
         public byte[][] getRecordKeys() {
             return NO_RECORD_KEYS;

@@ -97,7 +97,8 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
                 null,
                 getBoolean("sources"),
                 getTimeout(defaultTimeoutMillis),
-                NodeAddress.NO_NODE);
+                NodeAddress.NO_NODE,
+                getBoolean("allow_partial"));
         for (String token : getValues("min_position")) {
             try {
                 options = options.withMinPosition(Token.parse(token));

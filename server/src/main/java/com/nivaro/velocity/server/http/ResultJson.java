@@ -136,6 +136,9 @@ public final class ResultJson {
     private static void writeRead(JsonGenerator json, ReadResult result) {
         writeAggregates(json, result.aggregates());
         writeFreshness(json, result);
+        if (!result.missingSources().isEmpty()) {
+            writeMember(json, "missing_sources", result.missingSources());
+        }
         if (!result.sources().isEmpty()) {
             json.writeArrayPropertyStart("sources");
             result.sources()

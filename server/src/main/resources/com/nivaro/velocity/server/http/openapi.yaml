@@ -84,6 +84,7 @@ paths:
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"
         - $ref: "#/components/parameters/sources"
+        - $ref: "#/components/parameters/allow_partial"
       responses:
         "200":
           description: The aggregates.
@@ -141,6 +142,7 @@ paths:
         - $ref: "#/components/parameters/min_position"
         - $ref: "#/components/parameters/max_staleness_ms"
         - $ref: "#/components/parameters/sources"
+        - $ref: "#/components/parameters/allow_partial"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/KeyBatch"}}}
@@ -326,6 +328,11 @@ components:
       in: query
       description: For a secondary key, lists the reflected offset of each source partition.
       schema: {type: boolean, default: false}
+    allow_partial:
+      name: allow_partial
+      in: query
+      description: For a secondary key, answers without the source partitions that are unavailable, and lists them in `missing_sources`.
+      schema: {type: boolean, default: false}
     include:
       name: include
       in: query
@@ -488,6 +495,11 @@ components:
         - $ref: "#/components/schemas/AggregateMembers"
         - $ref: "#/components/schemas/ReadMembers"
       properties:
+        missing_sources:
+          type: array
+          description: The partitions whose recent events may not be counted. The answer is then `stale`, and `staleness_ms` can exceed `max_staleness_ms`.
+          minItems: 1
+          items: {type: integer, minimum: 0}
         sources:
           type: array
           items:

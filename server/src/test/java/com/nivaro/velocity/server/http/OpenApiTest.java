@@ -196,7 +196,9 @@ class OpenApiTest {
         get("/keys/card/c1/state").requireOk();
         get("/keys/card_merchant/c1,m?max_staleness_ms=10000&min_position=" + token)
                 .requireOk();
-        assertThat(get("/keys/device/d?sources=true").requireOk().propertyNames())
+        assertThat(get("/keys/device/d?sources=true&allow_partial=true")
+                        .requireOk()
+                        .propertyNames())
                 .contains("sources", "capped");
         String key = "{'key_name':'card','key_value':'c1'%s}";
         String keys = List.of("", ",'event_id':'e1'", ",'state':true", ",'event_id':'unknown'").stream()

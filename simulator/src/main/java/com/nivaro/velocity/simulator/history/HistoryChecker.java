@@ -169,23 +169,28 @@ public final class HistoryChecker {
     private void checkRead(Read read, ReadAnswer answer, Exchange exchange) {
         ReadHeader header = answer.header();
         Position position = header.position();
+        List<Integer> missingSources = answer instanceof Aggregates values ? values.missingSources() : List.of();
+        P6_STALENESS_BOUND.check(
+                missingSources.isEmpty() || (read instanceof ReadAggregates request && request.isMerchant()),
+                "a primary key has missing sources",
+                exchange);
         P6_STALENESS_BOUND.check(
                 AnswerRules.isWithinStalenessBound(
-                        read.bounds().maxStalenessMillis(), header.isStale(), header.stalenessMillis()),
+                        read.bounds().maxStalenessMillis(),
+                        header.isStale(),
+                        header.stalenessMillis(),
+                        !missingSources.isEmpty()),
                 "staleness exceeds the request's bound",
                 exchange);
         Invariant freshness = header.isStale() ? P6_STALENESS_BOUND : P6_REAL_TIME_ORDER;
-        long freshNanos = header.isStale()
-                ? exchange.answeredNanos()
-                        - (header.stalenessMillis() + clocks.getStalenessErrorMillis(exchange.nodeId())) * MILLISECOND
-                : exchange.sentNanos();
+        long freshNanos = computeFreshNanos(header.isStale(), header.stalenessMillis(), exchange);
         P4_AT_OR_AFTER_MIN_POSITION.check(
                 read.bounds().minPositions().stream()
                         .noneMatch(minimum -> AnswerRules.precedesMinimum(position, minimum)),
                 "min_position is not reached",
                 exchange);
         if (read instanceof ReadAggregates request && request.isMerchant()) {
-            checkMerchantRead(request, (Aggregates) answer, freshness, freshNanos, exchange);
+            checkMerchantRead(request, (Aggregates) answer, freshness, exchange);
             return;
         }
         long seenOffset = getSeenOffset(position.partition(), freshNanos);
@@ -215,13 +220,13 @@ public final class HistoryChecker {
         P4_EXACT_VALUES_AT_POSITION.check(values.matchesModel(expected), "wrong card values", exchange, expected);
     }
 
-    private void checkMerchantRead(
-            ReadAggregates read, Aggregates answer, Invariant freshness, long freshNanos, Exchange exchange) {
+    private void checkMerchantRead(ReadAggregates read, Aggregates answer, Invariant freshness, Exchange exchange) {
         checkTime(answer.header().asOf(), answer.aggregates(), exchange);
         List<Charge> reflected = new ArrayList<>();
         for (Charge charge : model.listCharges(append -> append.merchant().equals(read.key()))) {
             int source = charge.position().partition();
             long offset = charge.position().offset();
+            long freshNanos = computeSourceFreshNanos(read, answer, source, exchange);
             if (offset <= answer.sourceOffsets().getOrDefault(source, 0L)) {
                 reflected.add(charge);
                 long reflectedRefunds =
@@ -241,6 +246,26 @@ public final class HistoryChecker {
                 reflected, answer.sourceOffsets(), answer.header().asOf(), true);
         P3_EXACT_MERCHANT_VALUES.check(
                 answer.aggregates().matchesModel(expected), "wrong merchant values", exchange, expected);
+    }
+
+    /** Returns the instant before which {@code answer} must reflect every answered write of {@code source}. */
+    private long computeSourceFreshNanos(ReadAggregates read, Aggregates answer, int source, Exchange exchange) {
+        ReadHeader header = answer.header();
+        long labelNanos = computeFreshNanos(header.isStale(), header.stalenessMillis(), exchange);
+        if (answer.missingSources().isEmpty() || answer.missingSources().contains(source)) {
+            return labelNanos;
+        }
+        // The other sources of a partial answer are within the read's bound, or as current as in a default read.
+        long boundMillis = read.bounds().maxStalenessMillis();
+        return Math.max(
+                labelNanos, Math.min(exchange.sentNanos(), computeFreshNanos(boundMillis > 0, boundMillis, exchange)));
+    }
+
+    private long computeFreshNanos(boolean isStale, long stalenessMillis, Exchange exchange) {
+        return isStale
+                ? exchange.answeredNanos()
+                        - (stalenessMillis + clocks.getStalenessErrorMillis(exchange.nodeId())) * MILLISECOND
+                : exchange.sentNanos();
     }
 
     private void checkTime(long asOf, AggregateList values, Exchange exchange) {

@@ -30,7 +30,7 @@ public enum Invariant {
     P5_TOKEN_IS_REFLECTED,
     /** A write, or a read not labelled stale, reflects everything that was answered before it was sent. */
     P6_REAL_TIME_ORDER,
-    /** A read labelled stale is no staler than it says, which is no more than it was allowed. */
+    /** A read labelled stale is no staler than it says, and no source that it does not name as missing is staler than allowed. */
     P6_STALENESS_BOUND,
     P6_ONE_OWNER_PER_EPOCH,
     /** An append with {@code exclude_current} has the position, time and values of its first answer, or no values. */

@@ -23,8 +23,12 @@ public sealed interface Operation {
     }
 
     /** How current a read must be. */
-    record Bounds(long maxStalenessMillis, List<Position> minPositions) {
+    record Bounds(long maxStalenessMillis, List<Position> minPositions, boolean allowsPartial) {
         public static final Bounds LINEARIZABLE = new Bounds(0, List.of());
+
+        public Bounds(long maxStalenessMillis, List<Position> minPositions) {
+            this(maxStalenessMillis, minPositions, false);
+        }
     }
 
     /** Appends a charge. An id is used with one card only. */

@@ -94,7 +94,8 @@ public sealed interface Response {
     }
 
     /** Answers a read of aggregates; {@code sourceOffsets} is by partition, for a merchant. */
-    record Aggregates(ReadHeader header, AggregateList aggregates, Map<Integer, Long> sourceOffsets)
+    record Aggregates(
+            ReadHeader header, AggregateList aggregates, Map<Integer, Long> sourceOffsets, List<Integer> missingSources)
             implements ReadAnswer, HasAggregates {}
 
     /** A charge as a replica stores it. */

@@ -51,6 +51,7 @@ public final class WireFormat {
     private static final int DROPPED_DECISION = 1;
     private static final int FLAG_HAS_TIME = 1;
     private static final int FLAG_EXCLUDE_CURRENT = 2;
+    private static final int FLAG_ALLOW_PARTIAL = 2;
     private static final int MERCHANT_FIELD = findField("merchant");
     private static final int AMOUNT_FIELD = findField("amount");
     private static final int REFUNDED_FIELD = findField("refunded");
@@ -102,7 +103,8 @@ public final class WireFormat {
             case ReadAggregates read -> {
                 int merchantFlag = read.isMerchant() ? 1 : 0;
                 writeBounds(read.bounds(), writer).writeVarLong(STREAM);
-                PackedText.write(writer.writeVarLong(merchantFlag).writeByte(merchantFlag), read.key());
+                int flags = merchantFlag | (read.bounds().allowsPartial() ? FLAG_ALLOW_PARTIAL : 0);
+                PackedText.write(writer.writeVarLong(merchantFlag).writeByte(flags), read.key());
             }
             case ReadEvent read -> {
                 PackedText.write(writeBounds(read.bounds(), writer).writeVarLong(STREAM), formatIdentity(read.id()));
@@ -128,8 +130,12 @@ public final class WireFormat {
             }
             case Bind _ -> new Bound(Position.read(reader, partition), reader.readBoolean());
             case Refund _ -> new Decided(reader.readBoolean(), readOutcome(partition, reader));
-            case ReadAggregates _ ->
-                new Aggregates(readHeader(partition, reader), readValues(reader), readSources(reader));
+            case ReadAggregates read ->
+                new Aggregates(
+                        readHeader(partition, reader),
+                        readValues(reader),
+                        readSources(reader),
+                        read.bounds().allowsPartial() ? reader.readList(ByteReader::readVarInt) : List.of());
             case ReadEvent _ ->
                 new EventLookup(
                         readHeader(partition, reader), reader.readBoolean() ? readEvent(partition, reader) : null);

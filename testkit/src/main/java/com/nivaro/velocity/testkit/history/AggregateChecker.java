@@ -76,7 +76,7 @@ final class AggregateChecker {
             long lowerEdgeMillis = answers.getAsOfMillis(row) - windowMillis;
             expectedCounts.addAndGet(row, counts.getSumAfter(lowerEdgeMillis));
             expectedSpends.addAndGet(row, spends.getSumAfter(lowerEdgeMillis));
-            orderChecker.checkFreshness(answers, row, sequence, offset);
+            orderChecker.checkFreshness(answers, row, partition, sequence, offset);
         }
         for (int index = 0; index < addedCount; index++) {
             addToSums(eventRows[index], -1, counts, spends);

@@ -4,6 +4,9 @@ import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.testkit.history.RowTable.Column;
 import java.lang.foreign.Arena;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -29,6 +32,10 @@ final class AnswerTable {
 
     private final RowTable table;
     private final Column[] sourceColumns;
+
+    /** By row, of the few answers that are partial. */
+    private final Map<Integer, List<Integer>> missingSources = new ConcurrentHashMap<>();
+
     private final IntFunction<String> keyDescriber;
 
     AnswerTable(Arena arena, int sourceCount, IntFunction<String> keyDescriber) {
@@ -65,6 +72,16 @@ final class AnswerTable {
 
     void setSourceOffset(int row, int source, long offset) {
         table.set(row, sourceColumns[source], offset);
+    }
+
+    void setMissingSources(int row, List<Integer> sources) {
+        if (!sources.isEmpty()) {
+            missingSources.put(row, sources);
+        }
+    }
+
+    List<Integer> getMissingSources(int row) {
+        return missingSources.getOrDefault(row, List.of());
     }
 
     AggregateAnswer getAnswer(int row) {
@@ -130,6 +147,7 @@ final class AnswerTable {
                 .mapToLong(column -> table.get(row, column))
                 .toArray();
         return keyDescriber.apply(getKey(row)) + " " + getAnswer(row)
-                + (sourceOffsets.length == 0 ? "" : " sourceOffsets=" + Arrays.toString(sourceOffsets));
+                + (sourceOffsets.length == 0 ? "" : " sourceOffsets=" + Arrays.toString(sourceOffsets))
+                + (missingSources.containsKey(row) ? " missingSources=" + getMissingSources(row) : "");
     }
 }

@@ -51,7 +51,14 @@ public final class History implements AutoCloseable {
 
     /** Adds an answer that reflects each partition through its offset in {@code offsetBySource}, or not at all. */
     public void addMerchantAnswer(AggregateAnswer answer, Map<Integer, Long> offsetBySource) {
+        addMerchantAnswer(answer, offsetBySource, List.of());
+    }
+
+    /** Adds an answer that is partial if it names {@code missingSources}. */
+    public void addMerchantAnswer(
+            AggregateAnswer answer, Map<Integer, Long> offsetBySource, List<Integer> missingSources) {
         int row = merchantAnswers.addAnswer(answer);
+        merchantAnswers.setMissingSources(row, missingSources);
         offsetBySource.forEach((source, offset) -> merchantAnswers.setSourceOffset(row, source, offset));
     }
 
@@ -93,7 +100,7 @@ public final class History implements AutoCloseable {
             for (WriteSequence sequence : sequences) {
                 sequences.forEach(subjects -> orderChecker.checkWrites(subjects, sequence));
                 for (int row : cardAnswerRows[partition]) {
-                    orderChecker.checkFreshness(cardAnswers, row, sequence, cardAnswers.getOffset(row));
+                    orderChecker.checkFreshness(cardAnswers, row, partition, sequence, cardAnswers.getOffset(row));
                 }
             }
             for (AggregateChecker checker : aggregateCheckers) {

@@ -50,10 +50,14 @@ final class OrderChecker {
      * reflects nothing that was sent later. A replica measures its staleness after the read was sent, so an honest
      * answer includes everything acknowledged before the send time minus the staleness.
      */
-    void checkFreshness(AnswerTable answers, int row, WriteSequence writes, long offset) {
+    void checkFreshness(AnswerTable answers, int row, int source, WriteSequence writes, long offset) {
         AggregateAnswer answer = answers.getAnswer(row);
         int prefixLength = writes.countWritesThrough(offset);
-        long stalenessNanos = answer.stale() ? TimeUnit.MILLISECONDS.toNanos(answer.stalenessMillis()) : 0;
+        long stalenessMillis = AnswerRules.getSourceStalenessMillis(
+                answer.maxStalenessMillis(),
+                answer.stalenessMillis(),
+                answers.getMissingSources(row).contains(source));
+        long stalenessNanos = answer.stale() ? TimeUnit.MILLISECONDS.toNanos(stalenessMillis) : 0;
         int omittedRow = writes.findOmittedRow(prefixLength, answer.sentNanos() - stalenessNanos);
         if (omittedRow != WriteSequence.NO_ROW) {
             violations.add(
@@ -86,7 +90,10 @@ final class OrderChecker {
     void checkBounds(AnswerTable answers, int row) {
         AggregateAnswer answer = answers.getAnswer(row);
         if (!AnswerRules.isWithinStalenessBound(
-                answer.maxStalenessMillis(), answer.stale(), answer.stalenessMillis())) {
+                answer.maxStalenessMillis(),
+                answer.stale(),
+                answer.stalenessMillis(),
+                !answers.getMissingSources(row).isEmpty())) {
             violations.add(ViolationKind.STALE_ANSWER, () -> answers.describeAnswer(row) + " exceeds its bound");
         }
         Position minimum = answer.minimumPosition();

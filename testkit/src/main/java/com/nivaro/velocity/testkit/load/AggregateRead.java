@@ -15,6 +15,7 @@ final class AggregateRead extends Request<ReadResult> {
     private final int key;
     private final long maxStalenessMillis;
     private final @Nullable Answer tokenSource;
+    private boolean allowsPartial;
 
     AggregateRead(
             RunContext context, boolean isMerchant, int key, long maxStalenessMillis, @Nullable Answer tokenSource) {
@@ -25,6 +26,12 @@ final class AggregateRead extends Request<ReadResult> {
         this.tokenSource = tokenSource;
     }
 
+    /** Makes this read accept an answer that names missing sources, and returns it. */
+    AggregateRead allowPartialAnswer() {
+        allowsPartial = true;
+        return this;
+    }
+
     @Override
     CompletableFuture<ReadResult> sendAttempt(VelocityClient client) {
         ReadOptions options = ReadOptions.DEFAULTS.withMaxStalenessMillis(maxStalenessMillis);
@@ -33,6 +40,7 @@ final class AggregateRead extends Request<ReadResult> {
         }
         if (isMerchant && isVerified()) {
             options = options.withSources();
+            options = allowsPartial ? options.withPartialAllowed() : options;
         }
         return client.readAsync(PaymentsSchema.STREAM, getKeyName(), getKeyValue(), options);
     }
@@ -58,7 +66,7 @@ final class AggregateRead extends Request<ReadResult> {
                 result.aggregates().getLong(PaymentsSchema.SPEND));
         context.latestAnswers().setAnswer(isMerchant, key, result);
         if (isMerchant) {
-            context.history().addMerchantAnswer(answer, result.sources());
+            context.history().addMerchantAnswer(answer, result.sources(), result.missingSources());
         } else {
             context.history().addCardAnswer(answer);
         }

@@ -106,6 +106,7 @@ final class Sender implements Runnable {
                 : null;
         AggregateRead read = other != null
                 ? new AggregateRead(context, isMerchant, other.key(), maxStalenessMillis, other.answer())
+                        .allowPartialAnswer()
                 : new AggregateRead(
                         context,
                         isMerchant,

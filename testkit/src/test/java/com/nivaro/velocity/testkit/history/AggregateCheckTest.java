@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -140,6 +141,35 @@ class AggregateCheckTest extends HistoryFixture {
         events.recordFailure(row, ErrorCode.NO_QUORUM);
         readCard(new Read(500, 22, 3, 35));
         assertViolations(UNVERIFIED);
+    }
+
+    @Test
+    void acceptsPartialAnswerThatNamesTheSourceOfAnOmittedEvent() {
+        readWithoutSecondSource(new Read(400, 5, 2, 30).withStaleness(150, 0), 1);
+        assertViolations();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"150, 0", "50, 1"})
+    void reportsPartialAnswerThatNamesAnotherSourceOrUnderstatesItsStaleness(long stalenessMillis, int missingSource) {
+        readWithoutSecondSource(new Read(400, 5, 2, 30).withStaleness(stalenessMillis, 0), missingSource);
+        assertViolations(STALE_ANSWER);
+    }
+
+    @Test
+    void reportsPartialAnswerThatIsNotLabelledStale() {
+        readWithoutSecondSource(new Read(250, 5, 2, 30), 1);
+        assertViolations(STALE_ANSWER);
+    }
+
+    @Test
+    void reportsPartialAnswerThatOmitsItsToken() {
+        readWithoutSecondSource(new Read(400, 5, 2, 30).withStaleness(150, 0).withToken(1, 7), 1);
+        assertViolations(MINIMUM_POSITION);
+    }
+
+    private void readWithoutSecondSource(Read read, int missingSource) {
+        history.addMerchantAnswer(read.toAnswer(), Map.of(0, 20L, 1, 0L), List.of(missingSource));
     }
 
     @Test
