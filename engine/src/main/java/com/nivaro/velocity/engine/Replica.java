@@ -28,6 +28,7 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private final SourceProofRounds rounds;
     private final TrackedStorage storage;
     private final RaftReplica raft;
     private final ReplicaState replicaState;
@@ -39,7 +40,8 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
     private long appliedBytes;
 
     Replica(ShardContext context, SourceProofRounds rounds, RecoveredPartition recovered, long nowNanos) {
-        super(context, rounds, recovered.partition());
+        super(context, recovered.partition());
+        this.rounds = rounds;
         storage = new TrackedStorage(recovered.storage());
         raft = new RaftReplica(
                 context.config().nodeId(),
@@ -164,6 +166,11 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
     @Override
     public boolean hasDamagedCheckpoint() {
         return storage.hasDamage();
+    }
+
+    @Override
+    public int getUnreachableSourceCount() {
+        return rounds.getUnreachableSourceCount(raft.isOwner());
     }
 
     @Override

@@ -2,19 +2,16 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.context.RaftHost;
 
 /** The part of {@link RaftHost} that needs no state of the replica: its messages, and the condition of its node. */
 abstract class ShardRaftHost implements RaftHost {
     final ShardContext context;
-    final SourceProofRounds rounds;
     final int partition;
 
-    ShardRaftHost(ShardContext context, SourceProofRounds rounds, int partition) {
+    ShardRaftHost(ShardContext context, int partition) {
         this.context = context;
-        this.rounds = rounds;
         this.partition = partition;
     }
 
@@ -36,11 +33,6 @@ abstract class ShardRaftHost implements RaftHost {
     @Override
     public boolean isReachable(int nodeId) {
         return context.host().isReachable(nodeId);
-    }
-
-    @Override
-    public boolean hasUnreachableSource() {
-        return rounds.hasUnreachableSource();
     }
 
     @Override

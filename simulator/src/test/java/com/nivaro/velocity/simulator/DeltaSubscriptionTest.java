@@ -3,12 +3,15 @@ package com.nivaro.velocity.simulator;
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Response.Aggregates;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 owns the card's partition, and node 2 the merchant's. Node 5 is in the zone of node 2. */
 class DeltaSubscriptionTest {
@@ -70,6 +73,83 @@ class DeltaSubscriptionTest {
             assertThat(scenario.read(read, 3).values()).endsWith(1L, 5L);
             scenario.network.healAllNodes();
         }
+    }
+
+    /** Node 2 reaches only node 5 of the card's replicas, which reaches no other and so is not current. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void handsOverADestinationWhoseOwnerReachesNoCurrentReplicaOfASource(boolean isThirdZoneDown) {
+        try (Scenario scenario = createScenarioWithSourceOnNodes4To6()) {
+            scenario.network.enableCutDetection();
+            for (int[] link : new int[][] {{2, 4}, {2, 6}, {5, 4}, {5, 6}}) {
+                scenario.network.cutLink(link[0], link[1]);
+                scenario.network.cutLink(link[1], link[0]);
+            }
+            if (isThirdZoneDown) {
+                // Both remaining replicas of the destination now have a penalty for a peer.
+                scenario.cluster.getNode(3).kill();
+            }
+            scenario.append(scenario.createCharge(5));
+            scenario.runForMillis(2_000);
+
+            ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
+            assertThat(scenario.sendOnce(read, 1)).isInstanceOf(Aggregates.class);
+            assertThat(scenario.cluster.findOwner(0).getOutboxBytes()).isZero();
+            scenario.runForMillis(10_000);
+            assertThat(scenario.getOwnerId(1)).isNotEqualTo(2);
+
+            scenario.network.healAllNodes();
+            if (isThirdZoneDown) {
+                scenario.cluster.getNode(3).start();
+            }
+            scenario.simulation.waitUntil(
+                    "node 2 is the owner again",
+                    () -> scenario.cluster.findOwner(1) != null && scenario.getOwnerId(1) == 2);
+        }
+    }
+
+    @Test
+    void asksTheOnlyCurrentReplicaThatItReachesInEveryRound() {
+        try (Scenario scenario = createScenarioWithSourceOnNodes4To6()) {
+            scenario.network.cutLink(2, 5);
+            scenario.network.cutLink(2, 6);
+            scenario.runForMillis(500);
+
+            ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
+            for (int index = 0; index < 10; index++) {
+                assertThat(scenario.awaitResponse(
+                                callback -> scenario.simulation.clients.sendAttempt(read, 2, 30, callback)))
+                        .isInstanceOf(Aggregates.class);
+            }
+            scenario.network.healAllNodes();
+        }
+    }
+
+    @Test
+    void keepsItsOwnerWhileNoNodeReachesACurrentReplicaOfASource() {
+        try (Scenario scenario = createScenarioWithSourceOnNodes4To6()) {
+            ReadAggregates read = new ReadAggregates(false, scenario.findKey(1), Bounds.LINEARIZABLE);
+            long epoch = scenario.read(read, 2).position().epoch();
+            List<SimulatedNode> stoppedNodes = scenario.cluster.getNodes().subList(3, 5);
+            stoppedNodes.forEach(SimulatedNode::kill);
+            scenario.runForMillis(5_000);
+            stoppedNodes.forEach(SimulatedNode::start);
+            scenario.runForMillis(5_000);
+
+            scenario.append(scenario.createCharge(5));
+            ReadAggregates merchantRead = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
+            assertThat(scenario.read(merchantRead, 2).position().epoch()).isEqualTo(epoch);
+        }
+    }
+
+    static Scenario createScenarioWithSourceOnNodes4To6() {
+        Scenario scenario = MoveScenariosTest.createScenario();
+        for (int nodeId = 4; nodeId <= 6; nodeId++) {
+            scenario.moveReplica(0, nodeId);
+        }
+        scenario.runForMillis(5_000);
+        scenario.append(scenario.simulation.workload.createCharge(scenario.findKey(1), scenario.findKey(2), 1));
+        return scenario;
     }
 
     private static Scenario createScenarioWithSourceOnNode5() {

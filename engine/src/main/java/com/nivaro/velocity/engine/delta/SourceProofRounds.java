@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks every partition's replica in this zone how many deltas it has produced for the partitions of this shard, and
- * subscribes this shard's owners to those deltas. While that replica is silent or lags, one of the others is asked too.
+ * subscribes this shard's owners to those deltas. A {@link SourceSelector} adds replicas of other zones as needed.
  * A round's number is the monotonic instant at which it started.
  */
 public final class SourceProofRounds {
@@ -29,27 +29,27 @@ public final class SourceProofRounds {
     private static final long INTERVAL_NANOS_PER_ENTRY = 1000;
 
     static final long BACKGROUND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final long SILENCE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-    /** A later answer counts as silence, so that a lagging replica does not hold up the deltas of all zones. */
-    private static final long MAX_ANSWER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
-    private static final long ANSWERED = Long.MAX_VALUE;
+    /**
+     * After this time without a proof, a source counts against an owner. It exceeds a failover of the source. Followers
+     * count it after half the time, so that a source which no node reaches moves no ownership.
+     */
+    private static final long UNREACHABLE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final LayoutHolder layoutHolder;
     private final PeerMessenger messenger;
     private final int nodeId;
     private final long incarnation;
 
-    /** By source: the first round since this zone's replica last answered. */
-    private final long[] unansweredRounds;
+    /** By source. */
+    private final SourceSelector[] selectors;
 
     private long requestedIntervalNanos;
     private long lastStartNanos;
     private int zoneIndex;
-    private int fallbackCount;
     private boolean requested;
-    private boolean hasUnreachableSource;
+    private int ownerUnreachableCount;
+    private int followerUnreachableCount;
 
     public SourceProofRounds(
             ShardConfig config, LayoutHolder layoutHolder, PeerMessenger messenger, long incarnation, long nowNanos) {
@@ -57,13 +57,14 @@ public final class SourceProofRounds {
         this.messenger = messenger;
         this.incarnation = incarnation;
         nodeId = config.nodeId();
-        unansweredRounds = new long[config.layout().getPartitionCount()];
-        Arrays.fill(unansweredRounds, ANSWERED);
+        selectors = new SourceSelector[config.layout().getPartitionCount()];
+        Arrays.setAll(selectors, _ -> new SourceSelector());
         lastStartNanos = nowNanos;
     }
 
-    public boolean hasUnreachableSource() {
-        return hasUnreachableSource;
+    /** Returns the number of sources of which this node reaches no current replica, as of the last round. */
+    public int getUnreachableSourceCount(boolean isOwner) {
+        return isOwner ? ownerUnreachableCount : followerUnreachableCount;
     }
 
     public long requestRound() {
@@ -76,22 +77,20 @@ public final class SourceProofRounds {
         if (destinations.isEmpty()) {
             return Instants.NO_DEADLINE;
         }
-        int entryCount = unansweredRounds.length * (ENTRIES_PER_MESSAGE + destinations.size());
+        int entryCount = selectors.length * (ENTRIES_PER_MESSAGE + destinations.size());
         requestedIntervalNanos = Math.min(entryCount * INTERVAL_NANOS_PER_ENTRY, BACKGROUND_INTERVAL_NANOS);
         if (nowNanos >= getNextStartNanos()) {
             lastStartNanos = nowNanos;
             requested = false;
-            fallbackCount++;
-            hasUnreachableSource = false;
+            ownerUnreachableCount = 0;
+            followerUnreachableCount = 0;
             ClusterLayout layout = layoutHolder.getLayout();
             zoneIndex = layout.findNode(nodeId) == null ? 0 : layout.getZoneIndex(nodeId);
-            for (int source = 0; source < unansweredRounds.length; source++) {
-                NodeAddress zoneReplica = layout.getReplicas(source).get(zoneIndex);
-                sendRequest(zoneReplica.id(), source, destinations);
-                unansweredRounds[source] = Math.min(unansweredRounds[source], nowNanos);
-                if (nowNanos - unansweredRounds[source] > SILENCE_TIMEOUT_NANOS
-                        || !messenger.isWritable(zoneReplica.id())) {
-                    sendFallbackRequest(layout.getHolders(source), zoneReplica, source, destinations);
+            for (int source = 0; source < selectors.length; source++) {
+                int zoneNodeId = layout.getReplicas(source).get(zoneIndex).id();
+                sendRequest(zoneNodeId, source, destinations);
+                if (selectors[source].startRound(nowNanos, messenger.isWritable(zoneNodeId))) {
+                    sendFallbackRequests(layout.getHolders(source), zoneNodeId, source, destinations);
                 }
             }
         }
@@ -111,10 +110,8 @@ public final class SourceProofRounds {
         long round = body.readLong();
         int source = context.readPartition(body);
         long sourceOffset = body.readVarLong();
-        if (context.getLayout().getReplicas(source).get(zoneIndex).id() == fromNodeId
-                && nowNanos - round <= MAX_ANSWER_DELAY_NANOS) {
-            unansweredRounds[source] = ANSWERED;
-        }
+        int zoneNodeId = context.getLayout().getReplicas(source).get(zoneIndex).id();
+        selectors[source].recordAnswer(fromNodeId, fromNodeId == zoneNodeId, round, nowNanos);
         while (body.hasRemaining()) {
             DeltaDestination destination = destinations.apply(context.readPartition(body));
             long lastSequence = body.readVarLong();
@@ -127,20 +124,22 @@ public final class SourceProofRounds {
         }
     }
 
-    private void sendFallbackRequest(
-            List<NodeAddress> holders,
-            NodeAddress zoneReplica,
-            int source,
-            List<? extends DeltaDestination> destinations) {
-        List<NodeAddress> fallbackReplicas =
-                holders.stream().filter(node -> !node.equals(zoneReplica)).toList();
-        sendRequest(
-                fallbackReplicas
-                        .get(Math.floorMod(fallbackCount, fallbackReplicas.size()))
-                        .id(),
-                source,
-                destinations);
-        hasUnreachableSource |= holders.stream().noneMatch(node -> messenger.isConnected(node.id()));
+    private void sendFallbackRequests(
+            List<NodeAddress> holders, int zoneNodeId, int source, List<? extends DeltaDestination> destinations) {
+        SourceSelector selector = selectors[source];
+        boolean isConnected = false;
+        for (NodeAddress holder : holders) {
+            isConnected |= messenger.isConnected(holder.id());
+            if (holder.id() != zoneNodeId && selector.isFallbackCandidate(holder.id())) {
+                sendRequest(holder.id(), source, destinations);
+            }
+        }
+        if (!isConnected || selector.isUnansweredSince(lastStartNanos - UNREACHABLE_TIMEOUT_NANOS)) {
+            ownerUnreachableCount++;
+        }
+        if (!isConnected || selector.isUnansweredSince(lastStartNanos - UNREACHABLE_TIMEOUT_NANOS / 2)) {
+            followerUnreachableCount++;
+        }
     }
 
     private void sendRequest(int toNodeId, int source, List<? extends DeltaDestination> destinations) {

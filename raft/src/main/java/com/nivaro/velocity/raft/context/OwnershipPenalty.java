@@ -8,7 +8,11 @@ import com.nivaro.velocity.raft.role.FollowerProgress;
  */
 public final class OwnershipPenalty {
     private static final int UNREACHABLE_PEER = 1;
-    private static final int SHORTAGE = 2;
+
+    /** For each source, so that one which no replica reaches does not hide another which only the owner misses. */
+    private static final int UNREACHABLE_SOURCE = 2;
+
+    private static final int SHORTAGE = 1 << 20;
 
     /** Only followers report it, since it is no reason to give up ownership. A shortage outranks it. */
     private static final int CATCHING_UP = 1;
@@ -55,7 +59,8 @@ public final class OwnershipPenalty {
         nextUpdateNanos = context.activeNanos + context.options.heartbeatNanos();
         isNodeCatchingUp = context.host.isNodeCatchingUp();
         currentValue = context.host.isShortOfResources() ? SHORTAGE : 0;
-        currentValue |= context.host.hasUnreachableSource() ? UNREACHABLE_PEER : 0;
+        currentValue |=
+                Math.min(context.host.getUnreachableSourceCount() * UNREACHABLE_SOURCE, SHORTAGE - UNREACHABLE_SOURCE);
         // Not a shortage, which two replicas can cancel: repairs need the intact replica as their owner.
         currentValue |= context.host.hasDamagedCheckpoint() ? UNREACHABLE_PEER : 0;
         for (int voterId : context.getConfiguration().getVoterIds()) {

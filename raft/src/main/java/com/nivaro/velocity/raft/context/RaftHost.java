@@ -17,9 +17,9 @@ public interface RaftHost {
         return true;
     }
 
-    /** Returns whether this node reaches no replica of some other partition, from which the owner needs input. */
-    default boolean hasUnreachableSource() {
-        return false;
+    /** Returns the number of partitions from which the owner needs input, and of which this node reaches no current replica. */
+    default int getUnreachableSourceCount() {
+        return 0;
     }
 
     /** Returns whether this node would refuse writes as the owner. Ownership moves to a node that would not. */

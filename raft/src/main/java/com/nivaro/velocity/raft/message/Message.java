@@ -149,13 +149,13 @@ public sealed interface Message {
         /** The follower could take over and serve at once, if it is a voter. */
         public static final int ELIGIBLE = 16;
 
-        /** The two highest flag bits hold the follower's {@code OwnershipPenalty}. */
+        /** The flag bits from this one upwards hold the follower's {@code OwnershipPenalty}. */
         public static final int PENALTY_SHIFT = 6;
 
         static Acknowledgement read(long epoch, ByteReader reader) {
             return new Acknowledgement(
                     epoch,
-                    reader.readByte(),
+                    reader.readVarInt(),
                     readNumber(reader),
                     readNumber(reader),
                     LogPosition.read(reader),
@@ -171,7 +171,7 @@ public sealed interface Message {
 
         @Override
         public void write(ByteWriter writer) {
-            writer.writeByte(TYPE).writeVarLong(epoch).writeByte(flags);
+            writer.writeByte(TYPE).writeVarLong(epoch).writeVarLong(flags);
             hint.write(writer.writeVarLong(session).writeVarLong(matchIndex));
             writer.writeVarLong(ownerRound).writeLong(incarnation).writeVarLong(followerRound);
             writer.writeVarLong(targetVersion);

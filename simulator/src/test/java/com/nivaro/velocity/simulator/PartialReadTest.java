@@ -1,0 +1,103 @@
+package com.nivaro.velocity.simulator;
+
+import static com.nivaro.velocity.simulator.DeltaSubscriptionTest.createScenarioWithSourceOnNodes4To6;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.Operation.Bounds;
+import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Response;
+import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Refusal;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Source partition 0 is on nodes 4 to 6. Source partition 2 and the merchant's partition 1 are on nodes 1 to 3. */
+class PartialReadTest {
+    private final Scenario scenario = createScenarioWithSourceOnNodes4To6();
+    private final List<SimulatedNode> sourceNodes = scenario.cluster.getNodes().subList(3, 6);
+
+    @AfterEach
+    void auditHistory() {
+        scenario.network.healAllNodes();
+        scenario.cluster.getNodes().stream().filter(node -> !node.isRunning()).forEach(SimulatedNode::start);
+        scenario.close();
+    }
+
+    @Test
+    void givesADefaultAnswerWhileEverySourceIsAvailable() {
+        scenario.append(scenario.createCharge(5));
+
+        Aggregates answer = (Aggregates) readPartially(0, List.of());
+
+        assertThat(answer.missingSources()).isEmpty();
+        assertThat(answer.header().isStale()).isFalse();
+        assertThat(answer.values()).endsWith(1L, 5L);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, 200})
+    void namesTheUnavailableSourceAndReflectsTheOthers(long maxStalenessMillis) {
+        sourceNodes.forEach(SimulatedNode::kill);
+        scenario.runForMillis(1_000);
+        Position token = scenario.append(
+                        scenario.simulation.workload.createCharge(scenario.findKey(2), scenario.findKey(1), 7))
+                .position();
+
+        Aggregates answer =
+                (Aggregates) readPartially(maxStalenessMillis, maxStalenessMillis == 0 ? List.of() : List.of(token));
+
+        assertThat(answer.missingSources()).containsExactly(0);
+        assertThat(answer.values()).endsWith(1L, 7L);
+        assertThat(answer.header().isStale()).isTrue();
+        assertThat(answer.header().stalenessMillis()).isBetween(1_000L, 1_200L);
+        assertThat(scenario.sendOnce(
+                        new ReadAggregates(true, scenario.findKey(1), new Bounds(maxStalenessMillis, List.of())), 2))
+                .isInstanceOf(Refusal.class);
+    }
+
+    @Test
+    void answersWithinItsTimeoutRightAfterASourceFails() {
+        sourceNodes.forEach(SimulatedNode::kill);
+
+        assertThat(((Aggregates) readPartially(0, List.of())).missingSources()).containsExactly(0);
+    }
+
+    @Test
+    void refusesATokenOfTheMissingSourceThatItDoesNotReflect() {
+        List<SimulatedNode> destinationNodes = scenario.cluster.getNodes().subList(0, 3);
+        destinationNodes.forEach(SimulatedNode::kill);
+        Position token = scenario.append(scenario.createCharge(5)).position();
+        sourceNodes.forEach(SimulatedNode::kill);
+        destinationNodes.forEach(SimulatedNode::start);
+        scenario.runForMillis(2_000);
+
+        assertThat(((Refusal) readPartially(0, List.of(token))).code()).isEqualTo(ErrorCode.POSITION_NOT_REACHED);
+
+        // The replica has had no proof of that source since it started.
+        Aggregates answer = (Aggregates) readPartially(0, List.of());
+        assertThat(answer.values()).endsWith(0L, 0L);
+        assertThat(answer.header().stalenessMillis()).isEqualTo(answer.header().asOf());
+    }
+
+    @Test
+    void refusesOnAReplicaThatIsCutOffItself() {
+        for (int nodeId : new int[] {1, 3}) {
+            scenario.network.cutLink(2, nodeId);
+            scenario.network.cutLink(nodeId, 2);
+        }
+        scenario.runForMillis(1_000);
+
+        assertThat(((Refusal) readPartially(0, List.of())).code()).isEqualTo(ErrorCode.NO_QUORUM);
+    }
+
+    private Response readPartially(long maxStalenessMillis, List<Position> tokens) {
+        Bounds bounds = new Bounds(maxStalenessMillis, tokens, true);
+        return scenario.sendOnce(new ReadAggregates(true, scenario.findKey(1), bounds), 2);
+    }
+}
