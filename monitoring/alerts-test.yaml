@@ -8,6 +8,7 @@ tests:
       - {series: 'velocity_partitions{instance="n1"}', values: 1x40 1x70}
       - {series: 'velocity_replica_owner{instance="n1",partition="0"}', values: 1x40 0x70}
       - {series: 'velocity_replica_problem{instance="n1",partition="0"}', values: 0x40 1x70}
+      - {series: 'velocity_replica_refuses_writes{instance="n1",partition="0"}', values: 0x40 1x70}
       - {series: 'velocity_replica_staleness_seconds{instance="n1",partition="0"}', values: 0.1x40 6x70}
       - {series: 'velocity_outbox_age_seconds{instance="n1",partition="0"}', values: 0.2x40 11x70}
       - {series: 'velocity_requests_total{instance="n1"}', values: 0+1000x40 41000+1000x70}
@@ -48,6 +49,7 @@ tests:
           - {labels: '{alertname="VelocityNodeDown"}', value: 1}
           - {labels: '{alertname="VelocityNodeWithoutData"}', value: 1}
           - {labels: '{alertname="VelocityPartitionWithoutOwner"}', value: 1}
+          - {labels: '{alertname="VelocityPartitionRefusesWrites"}', value: 1}
           - {labels: '{alertname="VelocityReplicaProblem"}', value: 1}
           - {labels: '{alertname="VelocityReplicaLagging"}', value: 1}
           - {labels: '{alertname="VelocityOutboxStuck"}', value: 1}

@@ -21,6 +21,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Some partitions have no owner, and refuse writes."
+      - alert: VelocityPartitionRefusesWrites
+        expr: max by (partition) (velocity_replica_refuses_writes) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "The owner of partition {{ $labels.partition }} refuses writes. `velocity status` names the cause."
       - alert: VelocityReplicaProblem
         expr: sum by (instance) (velocity_replica_problem) > 0
         for: 5m

@@ -35,8 +35,8 @@ import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
 import com.nivaro.velocity.server.storage.StorageThreads;
-import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.server.threads.PeriodicTask;
 import com.nivaro.velocity.server.threads.ThreadPinner;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
@@ -78,6 +78,7 @@ public final class Node implements AutoCloseable {
     private static final Duration SLOW_TASK_INTERVAL = Duration.ofSeconds(1);
     private static final int PERIODIC_THREAD_COUNT = 3;
     private static final int BLOCK_CACHE_BUDGET_DIVISOR = 16;
+    private static final int KEY_FILTER_BUDGET_DIVISOR = 2;
 
     private final NodeConfig config;
     private final List<ShardThread> shards = new ArrayList<>();
@@ -157,6 +158,7 @@ public final class Node implements AutoCloseable {
                 config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
         CheckpointStorage storage = register(new CheckpointStorage(
                 directory.getStateDirectory(), CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes)));
+        storage.setFilterBudgetBytes(config.memoryBudgetBytes() / KEY_FILTER_BUDGET_DIVISOR);
         Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(
                 config, view.getSchema(), storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
         WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, snapshot));
@@ -275,8 +277,7 @@ public final class Node implements AutoCloseable {
     }
 
     private static void repeatTask(ScheduledExecutorService scheduler, Runnable task, Duration interval) {
-        scheduler.scheduleWithFixedDelay(
-                () -> FatalErrors.runOrHalt(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        PeriodicTask.scheduleTask(scheduler, task, Duration.ZERO, interval);
     }
 
     /** It has its own thread, because the other periodic tasks can block. */
@@ -284,8 +285,7 @@ public final class Node implements AutoCloseable {
         ScheduledExecutorService scheduler =
                 register(Executors.newSingleThreadScheduledExecutor(NodeThreads.createFactory("peer-monitor")));
         Runnable check = () -> monitor.checkPeers(nodeId -> shards.forEach(shard -> shard.suspectNode(nodeId)));
-        scheduler.scheduleWithFixedDelay(
-                () -> FatalErrors.runOrHalt(check), 0, PeerMonitor.CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        repeatTask(scheduler, check, PeerMonitor.CHECK_INTERVAL);
     }
 
     private void handOverPartitions() {

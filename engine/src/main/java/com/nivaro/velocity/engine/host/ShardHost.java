@@ -43,6 +43,11 @@ public interface ShardHost {
     @Nullable
     String getResourceShortage();
 
+    /** Returns whether a shortage leaves no room for deltas either, without which secondary keys cannot be read. */
+    default boolean isReserveExhausted() {
+        return getResourceShortage() != null;
+    }
+
     /** Tells this shard's clients about a partition's new owner. */
     void onOwnerChanged(PartitionOwner owner);
 

@@ -78,9 +78,10 @@ public final class WriteAdmission {
         if (currentOwner.get() != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
             return "replication is behind";
         }
-        return replicaState.getCheckpointer().isBehind()
-                ? "checkpoints are behind"
-                : context.host().getResourceShortage();
+        if (replicaState.getCheckpointer().isBehind()) {
+            return "checkpoints are behind";
+        }
+        return context.host().isReserveExhausted() ? context.host().getResourceShortage() : null;
     }
 
     private @Nullable String findStateOverload() {
@@ -88,7 +89,8 @@ public final class WriteAdmission {
                 > context.config().options().maxOutboxBytes()) {
             return "too many secondary-key updates wait for an unavailable partition";
         }
-        return findLogOverload();
+        String overload = findLogOverload();
+        return overload != null ? overload : context.host().getResourceShortage();
     }
 
     private int getPendingWeight() {

@@ -261,6 +261,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public boolean isReserveExhausted() {
+        return resources.isReserveExhausted();
+    }
+
+    @Override
     public void onSchemaChanged(Schema schema) {
         clients.announceSchema(schema);
     }
