@@ -134,3 +134,29 @@ Consecutive runs of 15 s at 250,000/s, in which the host favoured the second:
 
 The [long runs](../docs/performance.md#long-runs) have the tail. Writing the fingerprints one by one took 1.6% of a shard at 1,000,000/s; they are now copied by chunk, which was not
 measured again. Restored deltas and coverage announcements match every key. An independent review found no violation.
+
+## A source that is connected but not current
+
+With zone b cut from nodes 1 and 3 of six, node 5 reached only node 2 of the replicas on nodes 1 to 3, and node 2 had no majority. Node 5 counted the
+connection as reachability and kept its partitions, so their deltas stalled and 6 to 16% of merchant reads failed in every zone.
+
+| Option | Verdict |
+|---|---|
+| Relay requests, proofs and batches through a peer | Not built. It also covers cuts in which every replica misses some source, but it adds a second route to messages that are about to be redesigned |
+| A source is unreachable if no replica has given a proof for 1 s | Chosen. A proof needs a majority, so it shows what a connection cannot |
+| Keep one penalty bit for peers and sources | Rejected: while a third node is down, both remaining replicas have that bit, and nothing moves. The penalty now counts sources |
+
+Followers count a source after 500 ms and owners after 1 s. Otherwise an owner could notice a complete outage of a source one round before its followers, and hand over for nothing.
+
+The fallback also alternated between the two other zones, so with one of them cut off, every second round went unanswered. A shard now asks both, and keeps the first that answers.
+
+## Partial answers
+
+With one replica set down, every default or bounded read of a secondary key failed, also where the key's own partition was available.
+
+| Question | Decision |
+|---|---|
+| What does `staleness_ms` cover? | All sources, so its promise holds word for word for a caller that ignores `missing_sources`. Covering only the others would have kept it within the bound, but made it false |
+| May a token of a missing source be skipped? | No, that would break P5. The token of a new authorization is of an available partition anyway |
+| When is a source missing? | After 500 ms without a proof, or half of the read's timeout. The first rule alone fails short reads at the start of an outage, and the second alone delays every read of the outage |
+| May a cut-off replica answer? | No. It would list every source, while another zone has a complete answer |
