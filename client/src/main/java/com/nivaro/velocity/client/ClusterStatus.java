@@ -44,11 +44,12 @@ public record ClusterStatus(
     public record Partition(int partition, int ownerNodeId, long epoch, List<Replica> replicas) {
         private static final long MAX_STALENESS_MILLIS = 1000;
 
-        /** Returns whether the replica on {@code nodeId} has no problem, and was proven current within the last second. */
+        /** Returns whether the replica on {@code nodeId} has no problem of its own, and was proven current within the last second. */
         public boolean canRelyOnReplica(int nodeId) {
             return replicas.stream()
                     .anyMatch(replica -> replica.nodeId() == nodeId
-                            && replica.problem().isEmpty()
+                            && (replica.problem().isEmpty()
+                                    || replica.problem().startsWith(ShardStatus.MOVE_PROGRESS_PREFIX))
                             && replica.stalenessMillis() >= 0
                             && replica.stalenessMillis() <= MAX_STALENESS_MILLIS);
         }

@@ -12,6 +12,9 @@ import java.util.TreeMap;
  * @param counters named totals and sizes, which add up over the shards of a node
  */
 public record ShardStatus(List<Replica> replicas, Map<String, Long> counters) {
+    /** Starts the problem of an owner that serves as usual, and only reports how far a move is. */
+    public static final String MOVE_PROGRESS_PREFIX = "moving to node ";
+
     /**
      * One replica of a partition.
      *

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.raft.role;
 
+import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -69,8 +70,12 @@ final class MembershipChange {
                 : null;
         return learner == null
                 ? ""
-                : "moving to node %d, which has %d of %d log entries"
-                        .formatted(learner.nodeId, learner.getNeededIndex() - 1, log.getCommitIndex());
+                : "%s%s, which has %s of %s log entries"
+                        .formatted(
+                                ShardStatus.MOVE_PROGRESS_PREFIX,
+                                learner.nodeId,
+                                learner.getNeededIndex() - 1,
+                                log.getCommitIndex());
     }
 
     private @Nullable FollowerProgress findLaggingLearner(FollowerProgress[] followers) {
