@@ -18,6 +18,43 @@ delay now stops at 24 s. The suite then required even ownership only once, at th
 Seed 1 passed with that change, in 200 s and 23 faults. But that had loosened the check, so it was restored: ownership must be even
 after each fault, within the recovery timeout ([results](failover.md#even-ownership-after-each-fault)).
 
+## Operations during faults
+
+Several wrong answers of 0.1.0 needed an operator's change and a fault together, and the suite drew only node replacements. It now starts up to three operations
+before each fault: one on the nodes, one on the schema and one backup. Faults still do not overlap with each other.
+
+| Question | Options | Choice |
+|---|---|---|
+| How does an operation run beside a fault? | A second thread would share the supervisor and the probe. Library calls would skip the commands' own retries and error codes. | Real `velocity` processes. The suite stays on one thread, and checks the result after the recovery |
+| How is an added aggregate checked? | A model of schema versions and backfill progress would repeat the engine. An identical declaration shares the old state, and checks nothing. | A copy with a filter that accepts every event. It must equal its original in the same answer unless it is marked incomplete, and never exceed it |
+| How is a restore checked? | After the run, its windows may be empty. A comparison with the live cluster has no common position. | At once, against the history. The kept writes must be a prefix of each partition that reaches `cut_time`. They start a second history, the lost ones are repeated, and the ordinary audit runs on it |
+| What is exact after accepted data loss? | Secondary keys may still count lost events, so they have no model. | The prefix. `lost-backfill` loses no event, so it gets the whole audit |
+
+Three first attempts were wrong.
+
+- **Faults missed the moves.** The suite waited until a new node served, and by then a few megabytes had moved. It now waits only until the node answers.
+- **The audit reported lost refunds in partitions that had lost nothing** (seeds 102 to 104). It looked outcomes up by idempotency key, which reads the key's binding
+  first, and another partition had lost that. The feed has them, so the audit now reads the feed, and requires lookups to agree with it only after a restore. The manual lacked this consequence.
+- **The probes of error promises had nothing to probe.** They need a key that was added on an older field, and a dropped decision. The drawn schemas now have both.
+
+Seed 106 found a fault of the product. When a zone failed during a replacement, the owners reported the move's progress as a problem, and so did not count as current.
+`node safe-to-stop` uses the same test, so it would have refused to stop even the dead target.
+
+### Defects put back
+
+Each was put back alone, and run with seed 1 at 500 authorizations/s.
+
+| Defect | Options | What caught it, and when |
+|---|---|---|
+| An included key fails a stored append | `--faults pause --operations schema-backfill` | One `REFUSED_WRITE_APPLIED`, in the first audit after two schema changes (a run of 40 s) |
+| A dropped decision binds its key | The same | The same |
+| Epoch 0 is new | `--nodes 6 --faults empty-replica-set` | The first fault: the cluster resumed without accepted data loss |
+| No detection of a damaged backfill | `--nodes 6 --faults lost-backfill` | The first fault: 2,630 `WRONG_ADDED_AGGREGATE`, such as a complete count of 61 beside 153 |
+| A retry with `exclude_current` has the current values | `--faults pause` | 501 `REPLAY_MISMATCH` and 501 `WRONG_AGGREGATES` in a run of 5 s |
+
+The suite cannot catch a conflict that is not final, because its stream has no retention; [the simulator does](error-promises.md#the-checkers). The runs with
+[clock and token defects](log-time.md) and with [paired disk faults](disk-verification.md#what-010-got-wrong) are recorded with those fixes.
+
 ## Making the faults hit
 
 | Problem | Choice |
