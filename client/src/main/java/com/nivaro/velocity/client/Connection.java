@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.transport.NettyTransport;
 import com.nivaro.velocity.transport.TlsHandlers;
@@ -304,7 +305,11 @@ final class Connection {
     }
 
     private void receiveFrame(ByteReader frame) {
-        FrameType type = FrameType.read(frame);
+        FrameType type = ready ? FrameType.readIfKnown(frame) : FrameType.read(frame);
+        if (type == null) {
+            // An announcement of a later release.
+            return;
+        }
         if (ready && type == FrameType.RESPONSE) {
             unansweredCount--;
             pool.onResponse(this, frame);
@@ -324,8 +329,7 @@ final class Connection {
             }
         } else if (type == FrameType.RESPONSE) {
             frame.readVarLong();
-            VelocityException refusal =
-                    new VelocityException(ErrorCode.fromWireCode(frame.readByte()), frame.readString());
+            VelocityException refusal = Responses.readRefusal(frame.readByte(), frame);
             if (refusal.getCode() == ErrorCode.UNAUTHENTICATED) {
                 reconnect(describeFailure(refusal));
                 pool.onCredentialRefused(refusal);

@@ -89,7 +89,7 @@ final class Dispatcher {
             completeRequest(request, index, response);
             return;
         }
-        VelocityException refusal = new VelocityException(ErrorCode.fromWireCode(status), response.readString());
+        VelocityException refusal = Responses.readRefusal(status, response);
         if (refusal.getCode().dependsOnSchema() && pool.hasOlderSchema(connection)) {
             refusal = new VelocityException(
                     ErrorCode.POSITION_NOT_REACHED, "the node has an older schema: " + refusal.getMessage());

@@ -2,6 +2,7 @@ package com.nivaro.velocity.protocol;
 
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /** Why a request failed. Only {@link #OUTCOME_UNKNOWN} leaves open whether a write took effect. */
 public enum ErrorCode {
@@ -48,12 +49,21 @@ public enum ErrorCode {
     }
 
     public static ErrorCode fromWireCode(int wireCode) {
+        ErrorCode code = findByWireCode(wireCode);
+        if (code == null) {
+            throw new MalformedDataException("unknown error code %s".formatted(wireCode));
+        }
+        return code;
+    }
+
+    /** Returns null for a code of a later release. */
+    public static @Nullable ErrorCode findByWireCode(int wireCode) {
         for (ErrorCode code : values()) {
             if (code.wireCode == wireCode) {
                 return code;
             }
         }
-        throw new MalformedDataException("unknown error code %d".formatted(wireCode));
+        return null;
     }
 
     public int getWireCode() {

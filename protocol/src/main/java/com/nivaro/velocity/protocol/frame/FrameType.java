@@ -59,6 +59,11 @@ public enum FrameType {
         return type;
     }
 
+    /** Returns null for a type of a later release. */
+    public static @Nullable FrameType readIfKnown(ByteReader reader) {
+        return BY_CODE[reader.readByte()];
+    }
+
     /** Returns whether a follower passes a request of this type to the owner, and then answers it itself. */
     public boolean isForwardable() {
         return this == APPEND || this == BIND || this == DECIDE;

@@ -27,9 +27,20 @@ public final class Responses {
         }
         int status = frame.readByte();
         if (status != STATUS_OK) {
-            throw new VelocityException(ErrorCode.fromWireCode(status), frame.readString());
+            throw readRefusal(status, frame);
         }
         return frame;
+    }
+
+    /** Reads the message after {@code status}. A code of a later release promises nothing, so its outcome is unknown. */
+    public static VelocityException readRefusal(int status, ByteReader frame) {
+        ErrorCode code = ErrorCode.findByWireCode(status);
+        String message = frame.readString();
+        return code != null
+                ? new VelocityException(code, message)
+                : new VelocityException(
+                        ErrorCode.OUTCOME_UNKNOWN,
+                        "%s (error code %s, which this release does not know)".formatted(message, status));
     }
 
     public static void writeError(ByteWriter writer, long requestId, ErrorCode code, String message) {
