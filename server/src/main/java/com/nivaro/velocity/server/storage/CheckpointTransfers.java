@@ -20,6 +20,8 @@ import java.nio.channels.SocketChannel;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +31,17 @@ import org.slf4j.LoggerFactory;
  * and the two stores then speak their own protocol.
  */
 public final class CheckpointTransfers {
+    /** They share one rate, so more would only finish later, and need more disk space meanwhile. */
+    static final int MAX_PACED_FETCH_COUNT = 2;
+
+    private static final long URGENCY_CHECK_INTERVAL_MILLIS = 50;
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointTransfers.class);
 
     private final NetworkContext context;
     private final Map<Integer, StoredPartition> partitions;
     private final StorageThreads threads;
     private final FetchTimeouts timeouts = new FetchTimeouts();
+    private final Semaphore pacedFetchPermits = new Semaphore(MAX_PACED_FETCH_COUNT);
     private final AtomicLong repairCount = new AtomicLong();
 
     public CheckpointTransfers(
@@ -58,7 +65,19 @@ public final class CheckpointTransfers {
     }
 
     /** Returns whether a checkpoint was installed; if not, the store is unchanged. Blocks. */
-    boolean fetchCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) {
+    boolean fetchCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) throws InterruptedException {
+        boolean hasPermit = false;
+        while (!hasPermit && !isUrgent(target.partition(), context.config().nodeId())) {
+            hasPermit = pacedFetchPermits.tryAcquire(URGENCY_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+        }
+        try {
+            return receiveCheckpoint(target, sourceNodeId, minimumIndex);
+        } finally {
+            pacedFetchPermits.release(hasPermit ? 1 : 0);
+        }
+    }
+
+    private boolean receiveCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) {
         InetSocketAddress address = context.addresses().findAddress(sourceNodeId);
         // The source can have failed while this fetch was queued.
         if (address == null || !context.peerMonitor().isReachable(sourceNodeId)) {
@@ -111,17 +130,19 @@ public final class CheckpointTransfers {
         }
     }
 
-    /** While the third replica is down, the partition commits nothing until the receiver has its copy. */
     private Pacer createPacer(StoredPartition stored, int receiverNodeId) {
-        return stored.store().getTransferPacer().createExemptView(() -> {
-            List<Integer> replicaIds = context.getLayout().getReplicas(stored.partition()).stream()
-                    .map(NodeAddress::id)
-                    .toList();
-            return replicaIds.contains(receiverNodeId)
-                    && replicaIds.stream()
-                            .anyMatch(nodeId -> nodeId != context.config().nodeId()
-                                    && !context.peerMonitor().isReachable(nodeId));
-        });
+        return stored.store().getTransferPacer().createExemptView(() -> isUrgent(stored.partition(), receiverNodeId));
+    }
+
+    /** While the third replica is down, the partition commits nothing until the receiver has its copy. */
+    private boolean isUrgent(int partition, int receiverNodeId) {
+        List<Integer> replicaIds = context.getLayout().getReplicas(partition).stream()
+                .map(NodeAddress::id)
+                .toList();
+        return replicaIds.contains(receiverNodeId)
+                && replicaIds.stream()
+                        .anyMatch(nodeId -> nodeId != context.config().nodeId()
+                                && !context.peerMonitor().isReachable(nodeId));
     }
 
     private static int readInt(InputStream input) throws IOException {

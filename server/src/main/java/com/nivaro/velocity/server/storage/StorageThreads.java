@@ -13,11 +13,13 @@ public final class StorageThreads implements AutoCloseable {
     private static final int LOOKUP_THREADS_PER_SHARD = 4;
 
     private static final int CHECKPOINT_THREAD_COUNT = 2;
-    private static final int FETCH_THREAD_COUNT = 2;
+    /** {@link CheckpointTransfers} uses all of them only for copies that writes wait for. */
+    private static final int FETCH_THREAD_COUNT = 8;
+
     private static final int RESTORE_THREAD_COUNT = 4;
 
-    /** Both other zones can fetch at full concurrency without waiting. */
-    private static final int SEND_THREAD_COUNT = 2 * FETCH_THREAD_COUNT;
+    /** One node can fetch at full concurrency, and another at the usual one, without waiting. */
+    private static final int SEND_THREAD_COUNT = FETCH_THREAD_COUNT + CheckpointTransfers.MAX_PACED_FETCH_COUNT;
 
     /** Work that may throw {@link IOException}, which stops the node. */
     interface StorageTask {
