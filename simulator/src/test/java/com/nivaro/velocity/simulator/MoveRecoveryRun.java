@@ -31,7 +31,7 @@ final class MoveRecoveryRun implements AutoCloseable {
     private static final int CLOCK_FACTOR = 10;
 
     private static final long ROUND_NANOS = 10 * MILLISECOND;
-    private static final long FAULT_PERIOD_NANOS = 4000 * MILLISECOND;
+    private static final long FAULT_PERIOD_NANOS = 3000 * MILLISECOND;
     /** The three machines after these are kept for the operator, and have large disks. */
     private static final int FAULTY_NODE_COUNT = 9;
 
@@ -47,7 +47,8 @@ final class MoveRecoveryRun implements AutoCloseable {
         DESTROY,
         DESTROY_TARGET,
         RESTART,
-        FILL_DISK
+        FILL_DISK,
+        FILL_TARGET_DISK
     }
 
     private final Simulation simulation;
@@ -86,10 +87,10 @@ final class MoveRecoveryRun implements AutoCloseable {
             simulation.waitUntil("every node serves", cluster::isServing);
             runRound();
             simulation.workload.scheduleOperations(60, FAULT_PERIOD_NANOS);
-            for (int count = random.nextInt(3, 14); count > 0; count--) {
+            for (int count = random.nextInt(2, 10); count > 0; count--) {
                 simulation.scheduler.schedule(random.nextLong(FAULT_PERIOD_NANOS), this::injectSteps);
             }
-            simulation.scheduler.runFor(FAULT_PERIOD_NANOS + 300 * MILLISECOND);
+            simulation.scheduler.runFor(FAULT_PERIOD_NANOS + 950 * MILLISECOND);
             repairCluster();
             simulation.auditHistory(ClockTolerance.NONE);
             return cluster.getEventCounts();
@@ -138,15 +139,20 @@ final class MoveRecoveryRun implements AutoCloseable {
         return simulation.scheduler.runUntil(() -> driver.getState().countRemainingMoves() == 0, 3000 * MILLISECOND);
     }
 
-    /** The second step comes while the moves of the first are running. */
+    /** The second step comes while the moves of the first are running, and the third before a dead node is noticed. */
     private void injectSteps() {
         injectStep(random.nextBoolean() ? Step.ADD : pickElement(List.of(Step.values())));
-        simulation.scheduler.schedule(
-                random.nextLong(200 * MILLISECOND), () -> injectStep(pickElement(List.of(Step.values()))));
+        for (long maxDelayMillis : List.of(100, 900)) {
+            simulation.scheduler.schedule(
+                    random.nextLong(maxDelayMillis * MILLISECOND),
+                    () -> injectStep(pickElement(List.of(Step.values()))));
+        }
     }
 
     private void injectStep(Step step) {
-        int nodeId = pickElement(listMemberIds(_ -> true));
+        List<Integer> targetIds = listMemberIds(this::isTarget);
+        boolean prefersTarget = step == Step.DESTROY_TARGET || step == Step.FILL_TARGET_DISK;
+        int nodeId = pickElement(prefersTarget && !targetIds.isEmpty() ? targetIds : listMemberIds(_ -> true));
         SimulatedNode node = cluster.getNode(nodeId);
         try {
             switch (step) {
@@ -157,17 +163,13 @@ final class MoveRecoveryRun implements AutoCloseable {
                 case REBALANCE -> submitCommand(new MetadataCommand.Rebalance(List.of(), List.of()));
                 case CANCEL -> submitCommand(new MetadataCommand.CancelMoves());
                 case REMOVE -> submitCommand(new MetadataCommand.RemoveNodes(List.of(nodeId)));
-                case DESTROY -> destroyNode(node);
-                case DESTROY_TARGET ->
-                    listMemberIds(this::isTarget).stream()
-                            .findFirst()
-                            .ifPresent(targetId -> destroyNode(cluster.getNode(targetId)));
+                case DESTROY, DESTROY_TARGET -> destroyNode(node);
                 case RESTART -> {
                     addTrace("node=%s restarts".formatted(nodeId));
                     node.kill();
                     simulation.scheduler.schedule(random.nextLong(1500 * MILLISECOND), node::start);
                 }
-                case FILL_DISK -> {
+                case FILL_DISK, FILL_TARGET_DISK -> {
                     addTrace("node=%s has a full disk".formatted(nodeId));
                     cluster.countEvent(isTarget(node) ? "full_targets" : "full_disks");
                     capacityBytesByNode.put(nodeId, 0L);
