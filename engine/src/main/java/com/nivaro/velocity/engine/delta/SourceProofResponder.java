@@ -6,7 +6,6 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 
@@ -14,23 +13,14 @@ import java.util.ArrayDeque;
 final class SourceProofResponder {
     private static final int MAX_WAITING_REQUESTS = 4096;
 
-    /** If a destination lags by more deltas than this, all its reads wait for the earlier ones. */
-    private static final int MAX_KEY_FINGERPRINTS = 128;
-
-    private record ProofRequest(
-            int nodeId,
-            long incarnation,
-            long round,
-            int[] destinations,
-            long[] deliveredSequences,
-            long requiredRaftRound) {}
+    private record WaitingRequest(int nodeId, SourceProofMessages.Request message, long requiredRaftRound) {}
 
     private final ShardContext context;
     private final int partition;
     private final RaftReplica raft;
     private final DeltaSender deltaSender;
     private final OutboxTrimmer trimmer;
-    private final ArrayDeque<ProofRequest> requests = new ArrayDeque<>();
+    private final ArrayDeque<WaitingRequest> requests = new ArrayDeque<>();
 
     SourceProofResponder(
             ShardContext context, int partition, RaftReplica raft, DeltaSender deltaSender, OutboxTrimmer trimmer) {
@@ -42,45 +32,32 @@ final class SourceProofResponder {
     }
 
     void receiveRequest(int fromNodeId, ByteReader body, long nowNanos) {
-        long incarnation = body.readLong();
-        long round = body.readLong();
-        int[] destinations = new int[body.readCount()];
-        long[] deliveredSequences = new long[destinations.length];
-        for (int index = 0; index < destinations.length; index++) {
-            destinations[index] = context.readPartition(body);
-            deliveredSequences[index] = body.readVarLong();
-            raft.recordReachedEpoch(Timelines.getFirstEpoch(deliveredSequences[index]));
-            trimmer.recordDelivery(destinations[index], deliveredSequences[index]);
-            if (body.readBoolean()) {
-                deltaSender.renewSubscription(destinations[index], fromNodeId, body.readVarLong(), nowNanos);
+        SourceProofMessages.Request message = SourceProofMessages.readRequest(context, body);
+        for (int index = 0; index < message.getDestinationCount(); index++) {
+            int destination = message.getDestination(index);
+            raft.recordReachedEpoch(Timelines.getFirstEpoch(message.getDeliveredSequence(index)));
+            trimmer.recordDelivery(destination, message.getDeliveredSequence(index));
+            if (message.getLoggedSequence(index) != SourceProofMessages.NOT_SUBSCRIBED) {
+                deltaSender.renewSubscription(destination, fromNodeId, message.getLoggedSequence(index), nowNanos);
             } else {
-                deltaSender.cancelSubscription(destinations[index], fromNodeId);
+                deltaSender.cancelSubscription(destination, fromNodeId);
             }
-        }
-        if (destinations.length == 0) {
-            throw new MalformedDataException("a source proof request names no destination");
         }
         if (requests.size() == MAX_WAITING_REQUESTS) {
             requests.remove();
         }
-        requests.add(new ProofRequest(
-                fromNodeId, incarnation, round, destinations, deliveredSequences, raft.requestFreshnessRound()));
+        requests.add(new WaitingRequest(fromNodeId, message, raft.requestFreshnessRound()));
     }
 
     void sendProofs(PartitionState state) {
         while (!requests.isEmpty() && requests.getFirst().requiredRaftRound() <= raft.getConfirmedRound()) {
-            ProofRequest request = requests.remove();
+            WaitingRequest request = requests.remove();
             ByteWriter body = context.messenger()
-                    .beginMessage(PeerMessageType.SOURCE_PROOF, request.nodeId(), request.destinations()[0]);
-            body.writeLong(request.incarnation()).writeLong(request.round());
-            body.writeVarLong(partition).writeVarLong(state.getOffset());
-            for (int index = 0; index < request.destinations().length; index++) {
-                int destination = request.destinations()[index];
-                body.writeVarLong(destination).writeVarLong(state.getLastDeltaSequence(destination));
-                body.writeVarLong(state.getTrimmedSequence(destination));
-                state.writeKeyFingerprints(
-                        destination, request.deliveredSequences()[index], MAX_KEY_FINGERPRINTS, body);
-            }
+                    .beginMessage(
+                            PeerMessageType.SOURCE_PROOF,
+                            request.nodeId(),
+                            request.message().getDestination(0));
+            SourceProofMessages.writeProof(body, request.message(), partition, state);
             context.messenger().endMessage();
         }
     }

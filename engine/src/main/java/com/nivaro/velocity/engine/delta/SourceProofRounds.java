@@ -104,24 +104,14 @@ public final class SourceProofRounds {
             ByteReader body,
             IntFunction<@Nullable DeltaDestination> destinations,
             long nowNanos) {
-        if (body.readLong() != incarnation) {
+        SourceProofMessages.ProofHeader header = SourceProofMessages.readProofHeader(context, body);
+        if (header.incarnation() != incarnation) {
             return;
         }
-        long round = body.readLong();
-        int source = context.readPartition(body);
-        long sourceOffset = body.readVarLong();
+        int source = header.source();
         int zoneNodeId = context.getLayout().getReplicas(source).get(zoneIndex).id();
-        selectors[source].recordAnswer(fromNodeId, fromNodeId == zoneNodeId, round, nowNanos);
-        while (body.hasRemaining()) {
-            DeltaDestination destination = destinations.apply(context.readPartition(body));
-            long lastSequence = body.readVarLong();
-            long trimmedSequence = body.readVarLong();
-            byte[] keyFingerprints = body.readSizedBytes();
-            if (destination != null) {
-                SourceProof proof = new SourceProof(round, sourceOffset, lastSequence, keyFingerprints);
-                destination.receiveProof(source, proof, trimmedSequence, nowNanos);
-            }
-        }
+        selectors[source].recordAnswer(fromNodeId, fromNodeId == zoneNodeId, header.round(), nowNanos);
+        SourceProofMessages.deliverProof(context, header, body, destinations, nowNanos);
     }
 
     private void sendFallbackRequests(
@@ -143,23 +133,9 @@ public final class SourceProofRounds {
     }
 
     private void sendRequest(int toNodeId, int source, List<? extends DeltaDestination> destinations) {
-        messenger
-                .beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, toNodeId, source)
-                .writeLong(incarnation)
-                .writeLong(lastStartNanos)
-                .writeList(
-                        destinations, (destination, writer) -> writeDestinationProgress(destination, source, writer));
+        ByteWriter body = messenger.beginMessage(PeerMessageType.SOURCE_PROOF_REQUEST, toNodeId, source);
+        SourceProofMessages.writeRequest(body, incarnation, lastStartNanos, source, destinations);
         messenger.endMessage();
-    }
-
-    private static void writeDestinationProgress(DeltaDestination destination, int source, ByteWriter writer) {
-        DeltaReceiver receiver = destination.findDeltaReceiver();
-        writer.writeVarLong(destination.getPartition())
-                .writeVarLong(destination.getDeliveredSequence(source))
-                .writeBoolean(receiver != null);
-        if (receiver != null) {
-            writer.writeVarLong(receiver.reportLoggedSequence(source));
-        }
     }
 
     private long getNextStartNanos() {
