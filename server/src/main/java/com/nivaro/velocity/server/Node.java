@@ -157,7 +157,8 @@ public final class Node implements AutoCloseable {
                 Math.min(CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / 2),
                 config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
         CheckpointStorage storage = register(new CheckpointStorage(
-                directory.getStateDirectory(), CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes)));
+                directory.getStateDirectory(),
+                CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes).withFeatureGate(view)));
         storage.setFilterBudgetBytes(config.memoryBudgetBytes() / KEY_FILTER_BUDGET_DIVISOR);
         Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(
                 config, view.getSchema(), storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
