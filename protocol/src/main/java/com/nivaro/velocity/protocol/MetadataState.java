@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * lacks the last members, and a later feature level may append others.
  *
  * @param version rises with every committed change; the {@code with} methods keep it
- * @param founderChecksum distinguishes this creation of the cluster from any other with the same configuration
+ * @param initialMembersChecksum distinguishes this creation of the cluster from any other with the same configuration
  * @param plan the moves that remain after those that {@code layout} shows in progress
  * @param removedNodeIds never used again, so that a removed node cannot return with its old data
  * @param schemas every version of the schema, oldest first
@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record MetadataState(
         long version,
-        int founderChecksum,
+        int initialMembersChecksum,
         ClusterLayout layout,
         List<PlannedMove> plan,
         List<Integer> removedNodeIds,
@@ -33,13 +33,13 @@ public record MetadataState(
         @Nullable LastBackup lastBackup,
         List<NodeAddress> formerAddresses) {
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
-        int founderChecksum = layout.getNodes().stream()
+        int initialMembersChecksum = layout.getNodes().stream()
                 .map(node -> node.id() + ":" + node.zone())
                 .collect(Collectors.joining(","))
                 .hashCode();
         return new MetadataState(
                 1,
-                founderChecksum,
+                initialMembersChecksum,
                 layout,
                 List.of(),
                 List.of(),
@@ -74,7 +74,7 @@ public record MetadataState(
     }
 
     public void write(ByteWriter writer) {
-        layout.write(writer.writeVarLong(version).writeInt(founderChecksum));
+        layout.write(writer.writeVarLong(version).writeInt(initialMembersChecksum));
         writer.writeList(plan, PlannedMove::write)
                 .writeList(removedNodeIds, (nodeId, out) -> out.writeVarLong(nodeId))
                 .writeList(schemas, (source, out) -> source.withoutCompiled().write(out));
@@ -116,7 +116,7 @@ public record MetadataState(
     public MetadataState withVersion(long newVersion) {
         return new MetadataState(
                 newVersion,
-                founderChecksum,
+                initialMembersChecksum,
                 layout,
                 plan,
                 removedNodeIds,
@@ -126,7 +126,7 @@ public record MetadataState(
                 formerAddresses);
     }
 
-    public MetadataState withFounderChecksum(int checksum) {
+    public MetadataState withInitialMembersChecksum(int checksum) {
         return new MetadataState(
                 version, checksum, layout, plan, removedNodeIds, schemas, featureLevels, lastBackup, formerAddresses);
     }
@@ -134,7 +134,7 @@ public record MetadataState(
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
         return new MetadataState(
                 version,
-                founderChecksum,
+                initialMembersChecksum,
                 newLayout,
                 List.copyOf(newPlan),
                 removedNodeIds,
@@ -147,7 +147,7 @@ public record MetadataState(
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
         return new MetadataState(
                 version,
-                founderChecksum,
+                initialMembersChecksum,
                 layout,
                 plan,
                 List.copyOf(nodeIds),
@@ -160,7 +160,7 @@ public record MetadataState(
     public MetadataState withSchemas(List<SchemaSource> newSchemas) {
         return new MetadataState(
                 version,
-                founderChecksum,
+                initialMembersChecksum,
                 layout,
                 plan,
                 removedNodeIds,
@@ -172,13 +172,21 @@ public record MetadataState(
 
     public MetadataState withFeatureLevels(FeatureLevels levels) {
         return new MetadataState(
-                version, founderChecksum, layout, plan, removedNodeIds, schemas, levels, lastBackup, formerAddresses);
+                version,
+                initialMembersChecksum,
+                layout,
+                plan,
+                removedNodeIds,
+                schemas,
+                levels,
+                lastBackup,
+                formerAddresses);
     }
 
     public MetadataState withLastBackup(LastBackup backup) {
         return new MetadataState(
                 version,
-                founderChecksum,
+                initialMembersChecksum,
                 layout,
                 plan,
                 removedNodeIds,
@@ -191,7 +199,7 @@ public record MetadataState(
     public MetadataState withFormerAddresses(List<NodeAddress> addresses) {
         return new MetadataState(
                 version,
-                founderChecksum,
+                initialMembersChecksum,
                 layout,
                 plan,
                 removedNodeIds,

@@ -190,7 +190,7 @@ public final class NodeRestore {
                 LogPoint.EMPTY,
                 MetadataState.createInitial(layout, config.schemaText())
                         .withSchemas(settings.schemas())
-                        .withFounderChecksum(incarnation.hashCode()));
+                        .withInitialMembersChecksum(incarnation.hashCode()));
         if (isIdNew) {
             new MetadataFile(directory.getMetadataFile()).writeSnapshot(metadata);
         } else {

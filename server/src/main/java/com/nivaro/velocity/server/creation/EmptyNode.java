@@ -166,7 +166,7 @@ public final class EmptyNode implements ConnectionRouter {
                 case PREPARE -> disk.prepareFounding();
                 case COMMIT -> {
                     // The random checksum makes the disks of an earlier cluster with this cluster_id incompatible.
-                    adoptState(config.createInitialMetadata().withFounderChecksum(random.nextInt()));
+                    adoptState(config.createInitialMetadata().withInitialMembersChecksum(random.nextInt()));
                     LOGGER.info("node {} has created the cluster", config.nodeId());
                 }
             }

@@ -17,8 +17,8 @@ import java.util.function.Consumer;
 
 /**
  * The handshake between two nodes. {@link Hello} is followed by the sender's id, the id of the node it expects, its
- * cluster fingerprint, its founder checksum, the feature levels that it supports and those of its metadata. The answer
- * is a response to request id 0.
+ * cluster fingerprint, the checksum of the initial members, the feature levels that it supports and those of its
+ * metadata. The answer is a response to request id 0.
  */
 public final class NodeHello {
     public static final int MAX_FRAME_BYTES = 1024;
@@ -48,7 +48,7 @@ public final class NodeHello {
         int prefixOffset = FrameType.HELLO.beginFrame(writer);
         hello.write(writer);
         writer.writeVarLong(config.nodeId()).writeVarLong(targetNodeId).writeSizedBytes(fingerprint);
-        config.environment().supportedLevels().write(writer.writeInt(computeFounderChecksum()));
+        config.environment().supportedLevels().write(writer.writeInt(computeInitialMembersChecksum()));
         view.getState().featureLevels().write(writer);
         requestEncoder.accept(writer);
         writer.endLengthPrefix(prefixOffset);
@@ -99,7 +99,7 @@ public final class NodeHello {
                             ? "node %d has been removed from the cluster".formatted(senderId)
                             : "node %d is not in the cluster; add it with `velocity node add`".formatted(senderId));
         }
-        if (frame.readInt() != computeFounderChecksum() && role != Hello.Role.METADATA_COPY) {
+        if (frame.readInt() != computeInitialMembersChecksum() && role != Hello.Role.METADATA_COPY) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
                     ("nodes %d and %d differ in the node ids, zones or schema that they first started with, or stem from different runs of `velocity cluster init`; "
@@ -123,8 +123,8 @@ public final class NodeHello {
         }
     }
 
-    private int computeFounderChecksum() {
-        return view.getState().founderChecksum()
+    private int computeInitialMembersChecksum() {
+        return view.getState().initialMembersChecksum()
                 ^ Long.hashCode(view.getSchema().getOriginChecksum());
     }
 }
