@@ -87,10 +87,6 @@
                   <shadedPattern>${shaded.package}.transport</shadedPattern>
                 </relocation>
                 <relocation>
-                  <pattern>com.nivaro.velocity.client.PacedEventLoop</pattern>
-                  <shadedPattern>${shaded.package}.transport.PacedEventLoop</shadedPattern>
-                </relocation>
-                <relocation>
                   <pattern>io.netty</pattern>
                   <shadedPattern>${shaded.package}.io.netty</shadedPattern>
                 </relocation>

@@ -66,7 +66,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"engine", "processor"})
+    @ValueSource(strings = {"client", "engine", "processor"})
     void packagesHaveNoCycles(String module) {
         // Each package is a slice of its own, the module's root package included.
         slices().matching(ROOT + ".(**)")

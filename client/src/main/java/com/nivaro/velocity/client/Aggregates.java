@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.codec.ValueHasher;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.AggregateValues;

@@ -1,5 +1,11 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.codec.FieldCodec;
+import com.nivaro.velocity.client.internal.codec.ReadHeader;
+import com.nivaro.velocity.client.internal.codec.StreamCodec;
+import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.codec.FieldValue;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 

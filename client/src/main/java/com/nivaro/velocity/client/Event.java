@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.codec.FieldValue;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Objects;

@@ -1,5 +1,11 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.codec.FieldCodec;
+import com.nivaro.velocity.client.internal.codec.FieldValue;
+import com.nivaro.velocity.client.internal.codec.ReadHeader;
+import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
@@ -62,7 +68,7 @@ final class EventCalls {
                     Position position = Position.read(answer, partition);
                     long asOf = answer.readVarLong();
                     Position originalPosition = answer.readBoolean() ? Position.read(answer, partition) : null;
-                    Aggregates aggregates = stream.readAggregates(answer, 0);
+                    Aggregates aggregates = Aggregates.read(answer, stream.getAggregateNames(0), stream.getHasher(), 0);
                     cluster.recordWrite(position);
                     return new AppendResult(
                             aggregates,
@@ -95,7 +101,8 @@ final class EventCalls {
         return call.submitRead(
                 FrameType.READ_AGGREGATES, keyPartition, keyIndex > 0, query, options, (answer, partition, nodeId) -> {
                     ReadHeader header = ReadHeader.read(answer, partition);
-                    Aggregates aggregates = stream.readAggregates(answer, keyIndex);
+                    Aggregates aggregates =
+                            Aggregates.read(answer, stream.getAggregateNames(keyIndex), stream.getHasher(), keyIndex);
                     return new ReadResult(
                             aggregates,
                             readSources(answer),

@@ -1,5 +1,10 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.FutureResults;
+import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
+import com.nivaro.velocity.client.internal.codec.ReadHeader;
+import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Timeline;
@@ -98,8 +103,10 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         Map<Integer, List<Timeline>> timelinesByPartition =
                 pages.stream().collect(Collectors.toMap(PartitionPage::partition, PartitionPage::timelines));
         cursor.requireCommonTimeline(call.cluster().getClusterId(), timelinesByPartition.values());
+        Map<Integer, Long> addedCounts = outcomes.stream()
+                .collect(Collectors.groupingBy(outcome -> outcome.position().partition(), Collectors.counting()));
         return new OutcomePage(
-                outcomes, cursor.advance(outcomes, timelinesByPartition).toString());
+                outcomes, cursor.advance(addedCounts, timelinesByPartition).toString());
     }
 
     private int getPartitionCount() {

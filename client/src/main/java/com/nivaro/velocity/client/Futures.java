@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

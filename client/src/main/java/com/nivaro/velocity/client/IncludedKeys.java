@@ -1,5 +1,8 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.FutureResults;
+import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -23,7 +26,7 @@ final class IncludedKeys {
                     .withMinPosition(result.getToken());
             for (String keyName : keyNames) {
                 try {
-                    String keyValue = stream.findKeyValue(stream.getKeyIndex(keyName), event);
+                    String keyValue = stream.findKeyValue(stream.getKeyIndex(keyName), event.getFields());
                     if (keyValue != null) {
                         reads.put(keyName, EventCalls.readAggregates(call, stream, keyName, keyValue, readOptions));
                     }

@@ -1,12 +1,17 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.protocol.OpaqueText;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /**
@@ -78,5 +83,22 @@ public final class Lineage {
             Timeline.writeId(partitions.get(index).findTimelineId(offsets.get(index)), ids);
         }
         return new ByteReader(Hashes.computeSha256(ids.toByteArray())).readLong();
+    }
+
+    /** Uses writes, because a read could precede the first command of a new timeline. */
+    static CompletableFuture<Lineage> markHistory(Call call) {
+        List<CompletableFuture<Partition>> answers = IntStream.range(
+                        0, call.cluster().getLayout().getPartitionCount())
+                .<CompletableFuture<Partition>>mapToObj(partition -> call.submitWrite(
+                        FrameType.MARK_HISTORY,
+                        partition,
+                        new ByteWriter(0),
+                        (answer, answerPartition, nodeId) -> new Partition(
+                                Position.read(answer, answerPartition).offset(),
+                                Timeline.readList(answer, call.cluster().getClusterId()))))
+                .toList();
+        return FutureResults.whenAllDone(
+                answers,
+                () -> new Lineage(answers.stream().map(FutureResults::getResult).toList()));
     }
 }

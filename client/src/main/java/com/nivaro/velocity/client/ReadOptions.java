@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.internal.call.ReadConstraints;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
@@ -25,7 +26,8 @@ public record ReadOptions(
         boolean listSources,
         @Nullable Duration timeout,
         int pinnedNodeId,
-        boolean allowPartial) {
+        boolean allowPartial)
+        implements ReadConstraints {
     public static final ReadOptions DEFAULTS = new ReadOptions(0, null, false, null, NodeAddress.NO_NODE);
 
     /** Accepts any staleness, so that only {@code minPosition} constrains the answer. About 35,000 years. */

@@ -1,16 +1,27 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.admin.BackupProblems;
+import com.nivaro.velocity.client.admin.MoveProblems;
+import com.nivaro.velocity.client.admin.OperatorCalls;
+import com.nivaro.velocity.client.admin.SchemaProblems;
+import com.nivaro.velocity.client.admin.SecurityProblems;
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.FutureResults;
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
 /** Merges the answers of all shards into a {@link ClusterStatus}. */
@@ -26,6 +37,23 @@ final class StatusMerger {
     StatusMerger(ClusterMetadata cluster, ClusterLayout layout) {
         this.layout = layout;
         this.cluster = cluster;
+    }
+
+    static CompletableFuture<ClusterStatus> requestStatus(Call call) {
+        Map<NodeAddress, CompletableFuture<List<ShardStatus>>> answers = new LinkedHashMap<>();
+        ClusterLayout layout = call.cluster().getLayout();
+        layout.getNodes().forEach(node -> answers.put(node, OperatorCalls.getShardStatuses(call, node.id())));
+        return FutureResults.whenAllDone(answers.values(), () -> {
+            StatusMerger merger = new StatusMerger(call.cluster(), layout);
+            answers.forEach((node, answer) -> {
+                try {
+                    merger.addNode(node, FutureResults.getResult(answer));
+                } catch (VelocityException exception) {
+                    merger.addUnreachableNode(node, String.valueOf(exception.getMessage()));
+                }
+            });
+            return merger.createStatus();
+        });
     }
 
     void addNode(NodeAddress node, List<ShardStatus> shards) {
@@ -81,8 +109,10 @@ final class StatusMerger {
         if (problems.isEmpty()) {
             nodes.forEach(this::addReadinessProblem);
         }
-        problems.addAll(SchemaProblems.listProblems(nodes));
-        problems.addAll(BackupProblems.listProblems(nodes));
+        List<Map<String, Long>> nodeCounters =
+                nodes.stream().map(ClusterStatus.Node::counters).toList();
+        problems.addAll(SchemaProblems.listProblems(nodeCounters));
+        problems.addAll(BackupProblems.listProblems(nodeCounters));
         return new ClusterStatus(
                 cluster.getClusterId(),
                 cluster.getSchema().version(),

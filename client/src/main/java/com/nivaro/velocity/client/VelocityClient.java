@@ -1,5 +1,13 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.admin.BackupCalls;
+import com.nivaro.velocity.client.admin.MetadataCalls;
+import com.nivaro.velocity.client.admin.OperatorCalls;
+import com.nivaro.velocity.client.admin.SchemaCalls;
+import com.nivaro.velocity.client.internal.call.CallExecutor;
+import com.nivaro.velocity.client.internal.call.Submitter;
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.routing.ClientOptions;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
@@ -174,7 +182,7 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Asks every shard of every node. A node that does not answer within {@code timeout} is reported as unreachable. */
     public CompletableFuture<ClusterStatus> getStatusAsync(@Nullable Duration timeout) {
-        return calls.startCall("get_status", timeout, OperatorCalls::getStatus);
+        return calls.startCall("get_status", timeout, StatusMerger::requestStatus);
     }
 
     public ClusterStatus getStatus() {
@@ -227,7 +235,7 @@ public final class VelocityClient implements AutoCloseable {
      * have survived a restore or an accepted data loss.
      */
     public CompletableFuture<Lineage> markHistoryAsync() {
-        return calls.startCall("mark_history", null, BackupCalls::markHistory);
+        return calls.startCall("mark_history", null, Lineage::markHistory);
     }
 
     public Lineage markHistory() {

@@ -1,5 +1,9 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.client.admin.ClusterInitializer;
+import com.nivaro.velocity.client.internal.call.CallExecutor;
+import com.nivaro.velocity.client.internal.connection.Handshake;
+import com.nivaro.velocity.client.internal.routing.ClientOptions;
 import com.nivaro.velocity.client.metrics.CallObserver;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -13,8 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Configures a {@link VelocityClient}. Only {@link #servers} is required. */
 public final class VelocityClientBuilder {
-    static final int MAX_IN_FLIGHT_LIMIT = 1 << 22;
-
     private static final Duration MIN_CONNECT_TIMEOUT = Duration.ofSeconds(5);
 
     private List<InetSocketAddress> servers = List.of();
@@ -67,10 +69,10 @@ public final class VelocityClientBuilder {
 
     /** Sets how many requests may be unfinished; further ones fail with {@code OVERLOADED}. The default is 65,536. */
     public VelocityClientBuilder maxInFlight(int requestCount) {
-        if (requestCount < 1 || requestCount > MAX_IN_FLIGHT_LIMIT) {
+        if (requestCount < 1 || requestCount > ClientOptions.MAX_IN_FLIGHT_LIMIT) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
-                    "maxInFlight=%d is outside 1 to %d".formatted(requestCount, MAX_IN_FLIGHT_LIMIT));
+                    "maxInFlight=%d is outside 1 to %d".formatted(requestCount, ClientOptions.MAX_IN_FLIGHT_LIMIT));
         }
         maxInFlight = requestCount;
         return this;
@@ -131,8 +133,12 @@ public final class VelocityClientBuilder {
         if (servers.isEmpty()) {
             throw new VelocityException(ErrorCode.INVALID_INPUT, "servers is required");
         }
+        Handshake handshake = new Handshake(
+                tls == null ? null : tls::createEngine,
+                credential == null ? null : credential.getSecret(),
+                credential == null ? receiver -> {} : credential::requirePlaintextAllowed);
         return new ClientOptions(
-                servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, tls, credential, observer);
+                servers, zone, timeout, threadFactory, readYourWrites, maxInFlight, handshake, observer);
     }
 
     /** Parses {@code host:port}, without resolving the host. */

@@ -3,10 +3,9 @@ package com.nivaro.velocity.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
 import com.nivaro.velocity.protocol.Timeline;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,7 +46,7 @@ final class LineageTest {
                 List<Long> page =
                         history.items.subList(start, Math.min(start + random.nextInt(6), history.items.size()));
                 page.forEach(item -> assertThat(consumed.add(item)).isTrue());
-                text = cursor.advance(Collections.nCopies(page.size(), createOutcome()), Map.of(0, history.timelines))
+                text = cursor.advance(Map.of(0, (long) page.size()), Map.of(0, history.timelines))
                         .toString();
             }
         }
@@ -92,24 +91,5 @@ final class LineageTest {
         History history = histories.get(histories.size() - 1);
         random.longs(1 + random.nextInt(5)).forEach(history.items::add);
         return history;
-    }
-
-    private static DecisionResult createOutcome() {
-        UUID id = new UUID(0, 0);
-        return new DecisionResult(
-                true,
-                "",
-                id,
-                true,
-                Map.of(),
-                Map.of(),
-                new Position(0, 1, 1),
-                0,
-                "refund",
-                "key",
-                "card",
-                null,
-                Map.of(),
-                id);
     }
 }

@@ -3,6 +3,13 @@ package com.nivaro.velocity.client;
 import static com.nivaro.velocity.fuzz.Inputs.encodeBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.Submitter;
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.codec.StreamCodec;
+import com.nivaro.velocity.client.internal.connection.Handshake;
+import com.nivaro.velocity.client.internal.routing.ClientOptions;
+import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -31,8 +38,15 @@ public final class ResponseTarget implements FuzzTarget {
         ClusterMetadata cluster = new ClusterMetadata(Inputs.LAYOUT, Inputs.SCHEMA.getDescriptor(), true);
         StreamCodec stream = cluster.getStream(STREAM);
         // A submitter without servers sends nothing, and returns each request with its decoder.
-        Submitter submitter = new Submitter(
-                new ClientOptions(List.of(), null, Duration.ofSeconds(1), Thread::new, true, 10, null, null, null));
+        Submitter submitter = new Submitter(new ClientOptions(
+                List.of(),
+                null,
+                Duration.ofSeconds(1),
+                Thread::new,
+                true,
+                10,
+                new Handshake(null, null, receiver -> {}),
+                null));
         submitter.close(Duration.ZERO);
         Call call = new Call(submitter, cluster, 0);
         Event event = Event.withId("e").with("card", "c").with("merchant", "m").with("amount", 1);

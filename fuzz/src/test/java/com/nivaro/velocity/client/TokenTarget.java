@@ -3,6 +3,7 @@ package com.nivaro.velocity.client;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.client.internal.codec.OutcomeCursor;
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.ErrorCode;

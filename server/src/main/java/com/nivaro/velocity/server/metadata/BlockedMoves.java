@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.metadata;
 
-import com.nivaro.velocity.client.MoveProblems;
+import com.nivaro.velocity.client.admin.MoveProblems;
 import java.util.Map;
 import java.util.TreeMap;
 

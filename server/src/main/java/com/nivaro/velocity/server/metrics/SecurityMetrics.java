@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.metrics;
 
-import com.nivaro.velocity.client.SecurityProblems;
+import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.server.network.NetworkContext;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,8 +2,7 @@ package com.nivaro.velocity.server.network;
 
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
-import com.nivaro.velocity.client.MoveProblems;
-import com.nivaro.velocity.client.PacedEventLoop;
+import com.nivaro.velocity.client.admin.MoveProblems;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
@@ -28,6 +27,7 @@ import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import com.nivaro.velocity.transport.PacedEventLoop;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.server.network;
 
-import com.nivaro.velocity.client.PacedEventLoop;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardGauges;
 import com.nivaro.velocity.engine.host.ClientSession;
@@ -29,6 +28,7 @@ import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
+import com.nivaro.velocity.transport.PacedEventLoop;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.security.SecureRandom;

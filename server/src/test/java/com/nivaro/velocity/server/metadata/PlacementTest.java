@@ -4,7 +4,7 @@ import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.client.MoveProblems;
+import com.nivaro.velocity.client.admin.MoveProblems;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server.network.peer;
 
-import com.nivaro.velocity.client.SecurityProblems;
+import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;

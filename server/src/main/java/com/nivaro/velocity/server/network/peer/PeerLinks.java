@@ -1,10 +1,10 @@
 package com.nivaro.velocity.server.network.peer;
 
-import com.nivaro.velocity.client.PacedEventLoop;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.transport.PacedEventLoop;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntConsumer;

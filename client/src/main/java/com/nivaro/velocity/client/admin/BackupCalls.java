@@ -1,0 +1,114 @@
+package com.nivaro.velocity.client.admin;
+
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.FutureResults;
+import com.nivaro.velocity.client.internal.call.ReadConstraints;
+import com.nivaro.velocity.client.internal.codec.FieldCodec;
+import com.nivaro.velocity.client.internal.codec.ReadHeader;
+import com.nivaro.velocity.client.internal.routing.Request;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.BackupStep;
+import com.nivaro.velocity.protocol.frame.BackupTicket;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The requests of {@code velocity backup} and {@code velocity restore accept}. */
+public final class BackupCalls {
+    private BackupCalls() {}
+
+    /** Returns the sum of the sizes that the replicas report. Skips the partitions with {@code NO_NODE}. */
+    public static CompletableFuture<Long> runStep(
+            Call call, BackupTicket ticket, BackupStep step, List<Integer> nodeIdByPartition) {
+        ByteWriter body = ticket.write(new ByteWriter()).writeByte(step.getCode());
+        List<CompletableFuture<Long>> answers = new ArrayList<>();
+        for (int partition = 0; partition < nodeIdByPartition.size(); partition++) {
+            int nodeId = nodeIdByPartition.get(partition);
+            if (nodeId == NodeAddress.NO_NODE) {
+                continue;
+            }
+            if (partition >= call.cluster().getLayout().getPartitionCount() || !call.hasReplica(nodeId, partition)) {
+                return CompletableFuture.failedFuture(new VelocityException(
+                        ErrorCode.INVALID_INPUT,
+                        "node id=%d holds no replica of partition=%d".formatted(nodeId, partition)));
+            }
+            Request<Long> request = new Request<>(
+                    Request.Kind.OPERATOR,
+                    FrameType.BACKUP_STEP,
+                    partition,
+                    body,
+                    call.deadlineNanos(),
+                    (answer, answerPartition, answerNodeId) -> step == BackupStep.PREPARE ? 0 : answer.readVarLong());
+            request.pinnedNodeId = nodeId;
+            answers.add(call.submitter().submit(request));
+        }
+        return FutureResults.whenAllDone(
+                answers,
+                () -> answers.stream().mapToLong(FutureResults::getResult).sum());
+    }
+
+    /** Returns the lowest time of a current read of each partition. An outcome can be looked up in any partition. */
+    public static CompletableFuture<Instant> readClusterTime(Call call) {
+        ByteWriter query = new ByteWriter();
+        FieldCodec.writeKey(query, "the idempotency key", "any");
+        List<CompletableFuture<Long>> reads = IntStream.range(
+                        0, call.cluster().getLayout().getPartitionCount())
+                .mapToObj(partition -> call.submitRead(
+                        FrameType.READ_OUTCOME,
+                        partition,
+                        false,
+                        query,
+                        ReadConstraints.CURRENT,
+                        (answer, answerPartition, nodeId) ->
+                                ReadHeader.read(answer, answerPartition).asOf()))
+                .toList();
+        return FutureResults.whenAllDone(
+                reads,
+                () -> Instant.ofEpochMilli(
+                        reads.stream().mapToLong(FutureResults::getResult).min().orElseThrow()));
+    }
+
+    public static CompletableFuture<Optional<Instant>> acceptRestore(Call call) {
+        List<CompletableFuture<Long>> answers = new ArrayList<>();
+        for (int partition = 0; partition < call.cluster().getLayout().getPartitionCount(); partition++) {
+            answers.add(call.submitWrite(
+                    FrameType.ACCEPT_RESTORE,
+                    partition,
+                    new ByteWriter(0),
+                    (answer, answerPartition, nodeId) -> answer.readVarLong()));
+        }
+        return OperatorCalls.requireAllParts(answers)
+                .thenApply(ignored -> findLostSince(
+                        answers.stream().map(FutureResults::getResult).toList()));
+    }
+
+    /** A partition reports 0 unless it was restored. */
+    private static Optional<Instant> findLostSince(List<Long> millisByPartition) {
+        List<Integer> emptyPartitions = IntStream.range(0, millisByPartition.size())
+                .filter(partition -> millisByPartition.get(partition) == 0)
+                .boxed()
+                .toList();
+        if (emptyPartitions.size() == millisByPartition.size()) {
+            return Optional.empty();
+        }
+        if (!emptyPartitions.isEmpty()) {
+            throw new VelocityException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    ("the restore is accepted in %s of %s partitions, but partitions %s have no data of the backup, because"
+                                    + " none of their nodes was restored; restore every node again")
+                            .formatted(
+                                    millisByPartition.size() - emptyPartitions.size(),
+                                    millisByPartition.size(),
+                                    emptyPartitions));
+        }
+        return Optional.of(Instant.ofEpochMilli(Collections.min(millisByPartition)));
+    }
+}

@@ -1,0 +1,79 @@
+package com.nivaro.velocity.client.admin;
+
+import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
+
+import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.routing.Request;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Requests to the metadata group, which are routed like those to a partition. */
+public final class MetadataCalls {
+    private static final Request.Decoder<MetadataState> DECODER =
+            (answer, partition, nodeId) -> MetadataState.read(answer);
+
+    private MetadataCalls() {}
+
+    public static CompletableFuture<MetadataState> submitCommand(Call call, MetadataCommand command, boolean isDryRun) {
+        ByteWriter body = new ByteWriter().writeBoolean(isDryRun);
+        command.write(body);
+        return call.submitWrite(FrameType.METADATA_COMMAND, METADATA_PARTITION, body, DECODER)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.NO_QUORUM
+                                ? describeMissingLeader(call, refusal)
+                                : failure));
+    }
+
+    private static VelocityException describeMissingLeader(Call call, VelocityException cause) {
+        return new VelocityException(
+                ErrorCode.NO_QUORUM,
+                "no leader of the metadata group on nodes %s accepted the command, which has had no effect: %s"
+                        .formatted(
+                                call.cluster().getLayout().getReplicas(METADATA_PARTITION).stream()
+                                        .map(NodeAddress::id)
+                                        .toList(),
+                                cause.getMessage()));
+    }
+
+    /**
+     * Returns the newer of the first two copies from the group's replicas, because a node that is cut off from its
+     * peers answers with an outdated one. One copy suffices once the other replicas have failed.
+     */
+    public static CompletableFuture<MetadataState> readMetadata(Call call) {
+        CompletableFuture<MetadataState> firstCopy = new CompletableFuture<>();
+        CompletableFuture<MetadataState> newerCopy = new CompletableFuture<>();
+        CompletableFuture<?>[] answers = call.cluster().getLayout().getReplicas(METADATA_PARTITION).stream()
+                .map(node -> call.submitOperatorRequest(
+                                FrameType.READ_METADATA, node.id(), METADATA_PARTITION, Request.NONE, DECODER)
+                        .thenAccept(copy -> {
+                            if (!firstCopy.complete(copy)) {
+                                newerCopy.complete(
+                                        copy.version() > firstCopy.join().version() ? copy : firstCopy.join());
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        return CompletableFuture.anyOf(newerCopy, CompletableFuture.allOf(answers))
+                .handle((ignored, failure) ->
+                        newerCopy.isDone() ? newerCopy : firstCopy.isDone() ? firstCopy : readAnyCopy(call))
+                .thenCompose(Function.identity());
+    }
+
+    /** Retries until the deadline, and follows a newer map. */
+    private static CompletableFuture<MetadataState> readAnyCopy(Call call) {
+        return call.submitter()
+                .submit(new Request<>(
+                        Request.Kind.READ,
+                        FrameType.READ_METADATA,
+                        METADATA_PARTITION,
+                        new ByteWriter(0),
+                        call.deadlineNanos(),
+                        DECODER));
+    }
+}

@@ -1,0 +1,47 @@
+package com.nivaro.velocity.client.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** The counters with which a node reports on certificates and refused peers, and the status problems that follow. */
+public final class SecurityProblems {
+    /** Until the first expiry in the node's certificate chain, with its CA. Absent without TLS. */
+    public static final String CERTIFICATE_REMAINING_SECONDS = "certificate_remaining_seconds";
+
+    /** Present while the node refuses a second process that has this node id. */
+    public static final String DUPLICATE_NODE_ID = "duplicate_node_id";
+
+    /** Present while TLS fails between the node and this one. */
+    public static final String UNTRUSTED_NODE_ID = "untrusted_node_id";
+
+    private static final long EXPIRY_WARNING_DAYS = 30;
+
+    private SecurityProblems() {}
+
+    public static List<String> listProblems(int nodeId, Map<String, Long> counters) {
+        List<String> problems = new ArrayList<>();
+        Long remainingSeconds = counters.get(CERTIFICATE_REMAINING_SECONDS);
+        if (remainingSeconds != null && remainingSeconds < TimeUnit.DAYS.toSeconds(EXPIRY_WARNING_DAYS)) {
+            problems.add("node %s: its certificate or that of its CA %s; replace the files, which needs no restart"
+                    .formatted(
+                            nodeId,
+                            remainingSeconds <= 0
+                                    ? "has expired"
+                                    : "expires within %s days"
+                                            .formatted(TimeUnit.SECONDS.toDays(remainingSeconds) + 1)));
+        }
+        if (counters.containsKey(DUPLICATE_NODE_ID)) {
+            problems.add(("node %s refuses a second process with node_id=%s; stop that process, whose address is in"
+                            + " the log of node %1$s")
+                    .formatted(nodeId, counters.get(DUPLICATE_NODE_ID)));
+        }
+        if (counters.containsKey(UNTRUSTED_NODE_ID)) {
+            problems.add(("node %s cannot connect to node %s, because TLS fails; its log has the cause. A node's"
+                            + " certificate must be valid, and have the node's host as a subject alternative name")
+                    .formatted(nodeId, counters.get(UNTRUSTED_NODE_ID)));
+        }
+        return problems;
+    }
+}

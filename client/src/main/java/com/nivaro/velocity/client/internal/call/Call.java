@@ -1,0 +1,139 @@
+package com.nivaro.velocity.client.internal.call;
+
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.routing.PartitionRoute;
+import com.nivaro.velocity.client.internal.routing.Request;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Token;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** One call of the public API: what its requests share, and how they are built. */
+public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
+    public <T> Request<T> submitWrite(FrameType type, int partition, ByteWriter body, Request.Decoder<T> decoder) {
+        return cluster.hasClearValue(type, body)
+                ? submitUnrouted(type, partition, body, NodeAddress.NO_NODE, decoder)
+                : submitter.submit(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
+    }
+
+    /** Binds the idempotency key of the decision in {@code body}, and then sends it to the partition of its primary key. */
+    public <T> CompletableFuture<T> submitDecision(
+            int bindingPartition, int keyPartition, ByteWriter body, Request.Decoder<T> decoder) {
+        Request<Boolean> binding = submitWrite(FrameType.BIND, bindingPartition, body, (answer, partition, nodeId) -> {
+            Position.read(answer, partition);
+            return answer.hasRemaining() && answer.readBoolean();
+        });
+        return binding.thenCompose(isNew -> submitWrite(FrameType.DECIDE, keyPartition, body, decoder)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof VelocityException cause
+                                        && !cause.isOutcomeUnknown()
+                                        && (isNew || binding.hasUnansweredAttempt())
+                                ? Request.getErrorAfterBinding(cause)
+                                : failure)));
+    }
+
+    /** Sends {@code query} after the freshness bounds that every read starts with. */
+    public <T> CompletableFuture<T> submitRead(
+            FrameType type,
+            int partition,
+            boolean secondaryKey,
+            ByteWriter query,
+            ReadConstraints options,
+            Request.Decoder<T> decoder) {
+        ByteWriter body = new ByteWriter(query.getSize() + 48).writeVarLong(options.maxStalenessMillis());
+        boolean hasMinPosition = writeMinPositions(body, partition, secondaryKey, options);
+        body.writeBytes(query.getArray(), 0, query.getSize());
+        if (cluster.hasClearValue(type, body)) {
+            // The partition is unknown, so the minimum positions of all are sent.
+            body.clear();
+            writeMinPositions(body.writeVarLong(options.maxStalenessMillis()), partition, true, options);
+            body.writeBytes(query.getArray(), 0, query.getSize());
+            return submitUnrouted(type, partition, body, options.pinnedNodeId(), decoder);
+        }
+        int readClass = PartitionRoute.getReadClass(options.maxStalenessMillis() > 0, hasMinPosition, secondaryKey);
+        return submitEncodedRead(type, partition, body, readClass, options.pinnedNodeId(), decoder);
+    }
+
+    /** Sends a read whose {@code body} starts with its freshness bounds. */
+    public <T> CompletableFuture<T> submitEncodedRead(
+            FrameType type,
+            int partition,
+            ByteWriter body,
+            int readClass,
+            int pinnedNodeId,
+            Request.Decoder<T> decoder) {
+        Request<T> request = new Request<>(Request.Kind.READ, type, partition, body, deadlineNanos, decoder);
+        request.readClass = readClass;
+        request.pinnedNodeId = pinnedNodeId;
+        if (request.pinnedNodeId != NodeAddress.NO_NODE && !hasReplica(request.pinnedNodeId, partition)) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "pinnedNodeId=%d holds no replica of partition %d".formatted(request.pinnedNodeId, partition));
+        }
+        return submitter.submit(request);
+    }
+
+    /** Sends a request with an empty body to the shard of {@code partition}, or to {@code shardIndex} if it is set. */
+    public <T> CompletableFuture<T> submitOperatorRequest(
+            FrameType type, int nodeId, int partition, int shardIndex, Request.Decoder<T> decoder) {
+        Request<T> request =
+                new Request<>(Request.Kind.OPERATOR, type, partition, new ByteWriter(0), deadlineNanos, decoder);
+        request.pinnedNodeId = nodeId;
+        request.shardIndex = shardIndex;
+        return submitter.submit(request);
+    }
+
+    public boolean hasReplica(int nodeId, int partition) {
+        return cluster.getLayout().hasReplica(partition, nodeId);
+    }
+
+    /** {@code affinity} is the partition of the clear key, which is neither sent nor where the key is stored. */
+    private <T> Request<T> submitUnrouted(
+            FrameType type, int affinity, ByteWriter body, int pinnedNodeId, Request.Decoder<T> decoder) {
+        Request<T> request = new Request<>(
+                Request.Kind.UNROUTED,
+                type,
+                pinnedNodeId == NodeAddress.NO_NODE ? UnroutedRequest.ANY_REPLICA : UnroutedRequest.LOCAL_REPLICA,
+                body,
+                deadlineNanos,
+                (answer, unusedPartition, routerNodeId) -> {
+                    int partition = Objects.checkIndex(
+                            answer.readVarInt(), cluster.getLayout().getPartitionCount());
+                    return decoder.decodeAnswer(answer, partition, answer.readVarInt());
+                });
+        request.affinity = affinity;
+        request.pinnedNodeId = pinnedNodeId;
+        return submitter.submit(request);
+    }
+
+    /** Only a secondary key depends on partitions other than its own. Returns whether any position was written. */
+    private boolean writeMinPositions(ByteWriter body, int partition, boolean secondaryKey, ReadConstraints options) {
+        Token token = options.minPosition();
+        if (token != null) {
+            token.requireCluster(cluster.getLayout());
+        }
+        int firstPartition = secondaryKey ? 0 : partition;
+        long[] offsets = new long[secondaryKey ? cluster.getLayout().getPartitionCount() : 1];
+        int count = 0;
+        for (int index = 0; index < offsets.length; index++) {
+            // A read without staleness reflects the client's acknowledged writes anyway.
+            long writtenOffset =
+                    options.maxStalenessMillis() > 0 ? cluster.getWrittenOffset(firstPartition + index) : 0;
+            offsets[index] = Math.max(writtenOffset, token == null ? 0 : token.getOffset(firstPartition + index));
+            count += offsets[index] > 0 ? 1 : 0;
+        }
+        body.writeVarLong(count);
+        for (int index = 0; index < offsets.length; index++) {
+            if (offsets[index] > 0) {
+                body.writeVarLong(firstPartition + index).writeVarLong(offsets[index]);
+            }
+        }
+        return count > 0;
+    }
+}

@@ -1,0 +1,110 @@
+package com.nivaro.velocity.client.internal.call;
+
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.routing.ClientFuture;
+import com.nivaro.velocity.client.internal.routing.ClientOptions;
+import com.nivaro.velocity.client.internal.routing.Dispatcher;
+import com.nivaro.velocity.client.internal.routing.Request;
+import com.nivaro.velocity.client.metrics.CallObserver;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts the calls of the public API, reports them to the observer, and waits for blocking ones. Thread-safe. */
+public final class CallExecutor {
+    private final Submitter submitter;
+    private final long defaultTimeoutNanos;
+    private final @Nullable CallObserver observer;
+
+    public CallExecutor(Submitter submitter, ClientOptions options) {
+        this.submitter = submitter;
+        defaultTimeoutNanos = toTimeoutNanos(options.timeout());
+        observer = options.observer();
+    }
+
+    public static long toTimeoutNanos(Duration timeout) {
+        long timeoutMillis = TimeUnit.MILLISECONDS.convert(timeout);
+        if (timeoutMillis < 1 || timeoutMillis > Limits.MAX_TIMEOUT_MILLIS) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    "timeout_ms=%s is outside 1 to %s".formatted(timeoutMillis, Limits.MAX_TIMEOUT_MILLIS));
+        }
+        return timeout.toNanos();
+    }
+
+    /** Runs {@code operation} once the cluster is known. {@code name} is what the observer is told. */
+    public <T extends @Nullable Object> CompletableFuture<T> startCall(
+            String name, @Nullable Duration timeout, Function<Call, CompletableFuture<T>> operation) {
+        long startNanos = System.nanoTime();
+        CompletableFuture<T> future = startOperation(startNanos, timeout, operation);
+        return observer == null && future instanceof ClientFuture ? future : wrapFuture(name, startNanos, future);
+    }
+
+    /** Starts {@code call} and returns its result. An interrupt after the start is reported with {@code interruptCode}. */
+    public <T extends @Nullable Object> T waitForCall(Supplier<CompletableFuture<T>> call, ErrorCode interruptCode) {
+        if (submitter.isIoThread()) {
+            throw ClientFuture.createBlockingError();
+        }
+        try {
+            if (Thread.currentThread().isInterrupted()) {
+                throw new VelocityException(ErrorCode.INTERRUPTED, "the thread was interrupted before the call");
+            }
+            return FutureResults.getResult(call.get(), interruptCode);
+        } catch (VelocityException failure) {
+            throw failure.copyWithStackTrace();
+        }
+    }
+
+    private <T extends @Nullable Object> CompletableFuture<T> startOperation(
+            long startNanos, @Nullable Duration timeout, Function<Call, CompletableFuture<T>> operation) {
+        try {
+            if (submitter.isClosing()) {
+                throw Dispatcher.createClosedError();
+            }
+            long deadlineNanos = startNanos + (timeout == null ? defaultTimeoutNanos : toTimeoutNanos(timeout));
+            ClusterMetadata cluster = submitter.getMetadata();
+            return cluster == null
+                    ? discoverCluster(deadlineNanos).thenCompose(operation)
+                    : operation.apply(new Call(submitter, cluster, deadlineNanos));
+        } catch (VelocityException exception) {
+            return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    private CompletableFuture<Call> discoverCluster(long deadlineNanos) {
+        Request.Decoder<Call> decoder = (answer, partition, nodeId) ->
+                new Call(submitter, Objects.requireNonNull(submitter.getMetadata()), deadlineNanos);
+        return submitter.submit(
+                new Request<>(Request.Kind.DISCOVERY, FrameType.HELLO, 0, new ByteWriter(0), deadlineNanos, decoder));
+    }
+
+    /** Returns a {@link ClientFuture} whose callbacks run after the observer, and so are not part of the latency. */
+    private <T extends @Nullable Object> CompletableFuture<T> wrapFuture(
+            String name, long startNanos, CompletableFuture<T> source) {
+        ClientFuture<T> wrapper = submitter.createFuture();
+        source.whenComplete((result, wrappedFailure) -> {
+            Throwable failure = wrappedFailure == null ? null : FutureResults.unwrapFailure(wrappedFailure);
+            try {
+                if (observer != null) {
+                    observer.recordCall(name, System.nanoTime() - startNanos, failure);
+                }
+            } finally {
+                if (failure == null) {
+                    wrapper.complete(result);
+                } else {
+                    wrapper.completeExceptionally(failure);
+                }
+            }
+        });
+        return wrapper;
+    }
+}

@@ -1,0 +1,167 @@
+package com.nivaro.velocity.client.internal.call;
+
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.routing.ClientFuture;
+import com.nivaro.velocity.client.internal.routing.ClientOptions;
+import com.nivaro.velocity.client.internal.routing.Dispatcher;
+import com.nivaro.velocity.client.internal.routing.InFlightLimit;
+import com.nivaro.velocity.client.internal.routing.Request;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.transport.PacedEventLoop;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.Spliterators;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
+import org.jspecify.annotations.Nullable;
+
+/** Owns the I/O thread, bounds the requests in flight and passes them to that thread. Thread-safe. */
+public final class Submitter {
+    /** Responses are read between two batches of this size. */
+    private static final int MAX_BATCH_SIZE = 2048;
+
+    private static final int MAX_WRITES_PER_SECOND = 12_000;
+
+    private static final long MAX_DRAIN_NANOS = TimeUnit.DAYS.toNanos(1);
+
+    /** Bounds the wait for an I/O thread that a callback blocks. */
+    private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    private final PacedEventLoop eventLoop;
+    private final Dispatcher dispatcher;
+    private final int maxInFlight;
+    private final InFlightLimit inFlight = new InFlightLimit();
+
+    /** Bounded by {@code inFlight}. */
+    private final Queue<Request<?>> queue = new MpscUnboundedAtomicArrayQueue<>(1024);
+
+    private final AtomicBoolean wakeUpRequested = new AtomicBoolean();
+
+    private volatile boolean closing;
+
+    /** Set by the I/O thread when it stops consuming {@code queue}. */
+    private volatile boolean stopped;
+
+    public Submitter(ClientOptions options) {
+        maxInFlight = options.maxInFlight();
+        eventLoop = new PacedEventLoop(options.threadFactory(), MAX_WRITES_PER_SECOND, this::sendRequests);
+        dispatcher = new Dispatcher(eventLoop, options, inFlight);
+        eventLoop.execute(dispatcher.getPool()::start);
+        StallWatchdog.watchLoop(eventLoop, () -> Stream.concat(streamQueue(), dispatcher.streamRequests()));
+    }
+
+    public @Nullable ClusterMetadata getMetadata() {
+        return dispatcher.getPool().getMetadata();
+    }
+
+    public int getShardCount(int nodeId) {
+        return dispatcher.getPool().getConnections(nodeId).size();
+    }
+
+    boolean isIoThread() {
+        return eventLoop.inEventLoop();
+    }
+
+    public <T> Request<T> submit(Request<T> request) {
+        request.setEventLoop(eventLoop);
+        // An operator must be able to inspect a cluster through a saturated client.
+        int limit = request.kind == Request.Kind.OPERATOR ? 2 * ClientOptions.MAX_IN_FLIGHT_LIMIT : maxInFlight;
+        if (!inFlight.tryAcquire(limit)) {
+            request.completeExceptionally(
+                    new VelocityException(ErrorCode.OVERLOADED, "the client has reached maxInFlight=" + limit));
+            return request;
+        }
+        queue.add(request);
+        if (!wakeUpRequested.get() && wakeUpRequested.compareAndSet(false, true)) {
+            runOnIoThread(() -> {});
+        }
+        if (stopped) {
+            failQueuedRequests();
+        }
+        return request;
+    }
+
+    <T extends @Nullable Object> ClientFuture<T> createFuture() {
+        ClientFuture<T> future = new ClientFuture<>();
+        future.setEventLoop(eventLoop);
+        return future;
+    }
+
+    /** Returns whether new calls are refused. Accepted ones can still submit their further requests. */
+    boolean isClosing() {
+        return closing;
+    }
+
+    /** Stops the I/O thread once no request is left, or after {@code drainTimeout}. Other threads wait for that. */
+    public void close(Duration drainTimeout) {
+        long drainNanos = Math.min(Math.max(0, TimeUnit.NANOSECONDS.convert(drainTimeout)), MAX_DRAIN_NANOS);
+        closing = true;
+        runOnIoThread(() -> eventLoop.schedule(this::stopLoop, drainNanos, TimeUnit.NANOSECONDS));
+        try {
+            if (!isIoThread()) {
+                eventLoop.terminationFuture().await(drainNanos + STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+            }
+        } catch (InterruptedException exception) {
+            runOnIoThread(this::stopLoop);
+            Thread.currentThread().interrupt();
+        }
+    }
+
+    private void stopLoop() {
+        if (!stopped) {
+            stopped = true;
+            dispatcher.close();
+            failQueuedRequests();
+            eventLoop.shutdownGracefully(0, STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    /** The queue's iterator is weakly consistent, so the stream must not assume a size. */
+    private Stream<Request<?>> streamQueue() {
+        return StreamSupport.stream(Spliterators.spliteratorUnknownSize(queue.iterator(), 0), false);
+    }
+
+    private void runOnIoThread(Runnable task) {
+        try {
+            eventLoop.execute(task);
+        } catch (RejectedExecutionException exception) {
+            if (!stopped) {
+                throw exception;
+            }
+        }
+    }
+
+    /** Runs in every iteration of the event loop, and returns its next deadline. */
+    private long sendRequests() {
+        if (stopped) {
+            return Long.MAX_VALUE;
+        }
+        // A producer that saw the flag set has already added its request, so the loop below finds it.
+        wakeUpRequested.set(false);
+        long nowNanos = System.nanoTime();
+        Request<?> request;
+        int count = 0;
+        for (; count < MAX_BATCH_SIZE && (request = queue.poll()) != null; count++) {
+            dispatcher.addRequest(request, nowNanos);
+        }
+        if (closing && dispatcher.isIdle() && queue.isEmpty()) {
+            eventLoop.execute(this::stopLoop);
+        }
+        eventLoop.writeDeferrable(dispatcher.getPool()::flush);
+        return count == MAX_BATCH_SIZE ? nowNanos : Long.MAX_VALUE;
+    }
+
+    /** Synchronized because the queue allows one consumer at a time. */
+    private synchronized void failQueuedRequests() {
+        Request<?> request;
+        while ((request = queue.poll()) != null) {
+            inFlight.release();
+            request.completeExceptionally(Dispatcher.createClosedError());
+        }
+    }
+}

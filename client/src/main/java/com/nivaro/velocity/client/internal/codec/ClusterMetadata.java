@@ -1,0 +1,156 @@
+package com.nivaro.velocity.client.internal.codec;
+
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import com.nivaro.velocity.protocol.frame.Welcome;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import org.jspecify.annotations.Nullable;
+
+/** What callers need to encode requests: the layout, the schema and the offsets of their own writes. Thread-safe. */
+public final class ClusterMetadata {
+    private volatile ClusterLayout layout;
+    private volatile SchemaDescriptor schema;
+
+    /** Changes before {@link #streams}, and {@link #schema} after it, so it covers every encoded request. */
+    private volatile SchemaDescriptor encodingSchema;
+
+    private volatile Map<String, StreamCodec> streams = Map.of();
+
+    private final Map<String, ValueHasher> hashersByStream = new ConcurrentHashMap<>();
+
+    /** Stays false in a client that has the hash keys, whose requests then need no examination. */
+    private volatile boolean encodesClearValues;
+
+    /** By partition; null without read-your-writes. */
+    private final @Nullable AtomicLongArray writtenOffsets;
+
+    public ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, boolean readYourWrites) {
+        this.layout = layout;
+        this.schema = schema;
+        encodingSchema = schema;
+        writtenOffsets = readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null;
+        updateStreams(schema);
+    }
+
+    /** Adopts {@code newSchema} if it is newer. Called on the I/O thread. */
+    public void updateSchema(SchemaDescriptor newSchema) {
+        if (newSchema.version() > schema.version()) {
+            updateStreams(newSchema);
+            schema = newSchema;
+        }
+    }
+
+    private void updateStreams(SchemaDescriptor newSchema) {
+        encodingSchema = newSchema;
+        Map<String, StreamCodec> codecs = new LinkedHashMap<>(streams);
+        for (SchemaDescriptor.Stream stream : newSchema.streams()) {
+            codecs.computeIfAbsent(stream.name(), name -> new StreamCodec(codecs.size(), stream, getHasher(name)))
+                    .setDescriptor(stream);
+        }
+        streams = codecs;
+    }
+
+    public ClusterLayout getLayout() {
+        return layout;
+    }
+
+    /** Called on the I/O thread. */
+    public void setLayout(ClusterLayout newLayout) {
+        layout = newLayout;
+    }
+
+    public UUID getClusterId() {
+        return layout.getClusterId();
+    }
+
+    public SchemaDescriptor getSchema() {
+        return schema;
+    }
+
+    public StreamCodec getStream(String name) {
+        StreamCodec stream = streams.get(name);
+        if (stream == null) {
+            throw new VelocityException(
+                    ErrorCode.UNKNOWN_STREAM,
+                    "unknown stream '%s'; the schema has %s".formatted(name, streams.keySet()));
+        }
+        return stream;
+    }
+
+    /** Adopts what a compatible node with {@code schemaVersion} says about hashes. Call it before {@link #updateSchema}. */
+    public void updateHashings(List<StreamHashing> hashings, long schemaVersion) {
+        hashings.forEach(
+                hashing -> getHasher(hashing.stream()).updateHashing(hashing, schemaVersion >= schema.version()));
+    }
+
+    public ValueHasher getHasher(String streamName) {
+        return hashersByStream.computeIfAbsent(
+                streamName, name -> new ValueHasher(name, () -> encodesClearValues = true));
+    }
+
+    /** Returns whether a request's body has a sensitive value that only a node can hash. */
+    public boolean hasClearValue(FrameType type, ByteWriter body) {
+        if (!encodesClearValues || !UnroutedRequest.canHoldSensitiveValues(type)) {
+            return false;
+        }
+        List<String> clearValues = new ArrayList<>(1);
+        new UnroutedRequest(
+                type, new ByteReader(body.getArray(), 0, body.getSize()), encodingSchema, (stream, value) -> {
+                    clearValues.add(value);
+                    return value;
+                });
+        return !clearValues.isEmpty();
+    }
+
+    /** Writes a validated key and returns its partition. */
+    public int writePartitionKey(ByteWriter body, String name, String value) {
+        int offset = body.getSize();
+        FieldCodec.writeKey(body, name, value);
+        return ClusterLayout.findPartition(
+                body.getArray(), offset, body.getSize() - offset, layout.getPartitionCount());
+    }
+
+    /** Called on the I/O thread, before the write's future completes. */
+    public void recordWrite(Position position) {
+        if (writtenOffsets != null && position.offset() > writtenOffsets.get(position.partition())) {
+            writtenOffsets.setRelease(position.partition(), position.offset());
+        }
+    }
+
+    public long getWrittenOffset(int partition) {
+        return writtenOffsets == null ? 0 : writtenOffsets.get(partition);
+    }
+
+    /** Throws unless the sender of {@code welcome} interprets requests as they are encoded here. */
+    public void requireCompatible(Welcome welcome, int expectedNodeId) {
+        ClusterLayout other = welcome.layout();
+        if (welcome.nodeId() != expectedNodeId || !other.getClusterId().equals(getClusterId())) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "found node %d of cluster %s, expected node %d of cluster %s"
+                            .formatted(welcome.nodeId(), other.getClusterId(), expectedNodeId, getClusterId()));
+        }
+        if (other.getPartitionCount() != layout.getPartitionCount()
+                || (welcome.schema().version() == schema.version()
+                        && !welcome.schema().hasSameEncoding(schema))) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "the schema or layout of node %d differs from the one that this client started with"
+                            .formatted(expectedNodeId));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package com.nivaro.velocity.client.internal.codec;
+
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.input.PlausibleTimes;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Validates, encodes and decodes the fields of a stream or the parameters of a decision. Immutable. */
+public final class FieldCodec {
+    private final String description;
+    private final SchemaDescriptor.Field[] fields;
+    private final String[] labels;
+    private final boolean[] isKey;
+    private final int primaryKeyId;
+    private final ValueHasher hasher;
+    private final Map<String, Integer> idsByName = new LinkedHashMap<>();
+
+    /**
+     * Creates a codec.
+     *
+     * @param description "field" or "parameter", for error messages
+     * @param keys the first is the primary key, which is not part of the {@code fields} encoding
+     */
+    FieldCodec(
+            String description,
+            List<SchemaDescriptor.Field> fields,
+            List<SchemaDescriptor.Key> keys,
+            ValueHasher hasher) {
+        this.hasher = hasher;
+        this.description = description;
+        this.fields = fields.toArray(SchemaDescriptor.Field[]::new);
+        labels = new String[fields.size()];
+        isKey = new boolean[fields.size()];
+        primaryKeyId = keys.isEmpty() ? -1 : keys.get(0).fieldId();
+        for (int id = 0; id < labels.length; id++) {
+            labels[id] = "%s '%s'".formatted(description, fields.get(id).name());
+            idsByName.put(fields.get(id).name(), id);
+        }
+        for (SchemaDescriptor.Key key : keys) {
+            key.fieldIds().forEach(fieldId -> isKey[fieldId] |= key.limitsValues());
+        }
+    }
+
+    /** Writes a key, an event id or an idempotency key. {@code label} names it in error messages. */
+    public static void writeKey(ByteWriter writer, String label, String value) {
+        int byteCount = writeText(writer, label, value);
+        if (byteCount == 0 || byteCount > Limits.MAX_KEY_BYTES) {
+            throw createInputError(
+                    "%s has %d bytes, outside the limit of 1 to %d".formatted(label, byteCount, Limits.MAX_KEY_BYTES));
+        }
+    }
+
+    String getLabel(int id) {
+        return labels[id];
+    }
+
+    /** Returns the text that nodes know for a caller's {@code value} of a string field. */
+    String hashIfSensitive(int id, String value) {
+        return fields[id].sensitive() ? hasher.encodeValue(labels[id], value) : value;
+    }
+
+    /** Returns what callers see for the {@code text} that nodes know. */
+    String formatText(int id, String text) {
+        return fields[id].sensitive() ? hasher.formatHash(text) : text;
+    }
+
+    /** Checks the names, types and presence of {@code values}, and returns them by field id, hashed if sensitive. */
+    public @Nullable FieldValue[] resolveValues(@Nullable FieldValue values) {
+        @Nullable FieldValue[] valuesById = new FieldValue[fields.length];
+        for (FieldValue value = values; value != null; value = value.previous()) {
+            Integer id = idsByName.get(value.name());
+            if (id == null) {
+                throw createInputError(
+                        "unknown %s '%s'; expected one of %s".formatted(description, value.name(), idsByName.keySet()));
+            }
+            if (valuesById[id] == null) {
+                requireAssignable(id, value);
+                valuesById[id] = fields[id].sensitive()
+                        ? FieldValue.of(value.name(), hashIfSensitive(id, value.text()), null)
+                        : value;
+            }
+        }
+        for (int id = 0; id < fields.length; id++) {
+            if (valuesById[id] == null && (id == primaryKeyId || (fields[id].required() && !fields[id].mutable()))) {
+                throw createInputError(labels[id] + " is required");
+            }
+        }
+        return valuesById;
+    }
+
+    public String getPrimaryKey(@Nullable FieldValue[] valuesById) {
+        return Objects.requireNonNull(valuesById[primaryKeyId]).text();
+    }
+
+    public void writeValues(ByteWriter writer, @Nullable FieldValue[] valuesById) {
+        for (int id = 0; id < valuesById.length; id++) {
+            FieldValue value = valuesById[id];
+            if (value == null || id == primaryKeyId) {
+                continue;
+            }
+            if (value.type() != SchemaDescriptor.FieldType.STRING) {
+                writer.writeVarLong(2L * id).writeSignedVarLong(value.number());
+            } else if (isKey[id]) {
+                writeKey(writer.writeVarLong(2L * id + 1), labels[id], value.text());
+            } else {
+                writeText(writer.writeVarLong(2L * id + 1), labels[id], value.text());
+            }
+        }
+    }
+
+    /** Adds the rest of {@code reader} to {@code values}, and returns an unmodifiable view of them. */
+    public Map<String, Object> readValues(ByteReader reader, Map<String, Object> values) {
+        while (reader.hasRemaining()) {
+            int tag = reader.readVarInt();
+            if (tag / 2 >= fields.length) {
+                throw new MalformedDataException("unknown %s id=%d".formatted(description, tag / 2));
+            }
+            SchemaDescriptor.Field field = fields[tag / 2];
+            if (tag % 2 == 1) {
+                values.put(field.name(), formatText(tag / 2, PackedText.read(reader)));
+            } else if (field.type() == SchemaDescriptor.FieldType.BOOL) {
+                values.put(field.name(), reader.readSignedVarLong() != 0);
+            } else {
+                values.put(field.name(), reader.readSignedVarLong());
+            }
+        }
+        return Collections.unmodifiableMap(values);
+    }
+
+    private void requireAssignable(int id, FieldValue value) {
+        SchemaDescriptor.FieldType type = fields[id].type();
+        if (fields[id].mutable()) {
+            throw createInputError(labels[id] + " is mutable: only a decision can set it");
+        }
+        if (value.type() != (type == SchemaDescriptor.FieldType.TIMESTAMP ? SchemaDescriptor.FieldType.INT : type)) {
+            throw createInputError("%s must have type %s, not %s"
+                    .formatted(
+                            labels[id],
+                            type.name().toLowerCase(Locale.ROOT),
+                            value.type().name().toLowerCase(Locale.ROOT)));
+        }
+        if (type == SchemaDescriptor.FieldType.TIMESTAMP) {
+            PlausibleTimes.requireTimestamp(labels[id], value.number());
+        }
+    }
+
+    private static int writeText(ByteWriter writer, String label, String value) {
+        try {
+            return PackedText.write(writer, value);
+        } catch (VelocityException exception) {
+            throw createInputError(label + " is invalid: " + exception.getMessage());
+        }
+    }
+
+    private static VelocityException createInputError(String message) {
+        return new VelocityException(ErrorCode.INVALID_INPUT, message);
+    }
+}

@@ -1,0 +1,37 @@
+package com.nivaro.velocity.client.internal.connection;
+
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.frame.Welcome;
+import java.net.InetSocketAddress;
+import java.util.List;
+
+/** Receives the events of connections, on the I/O thread. */
+public interface ConnectionListener {
+    /** The name of a seed {@code address} has {@code addressCount} addresses. */
+    void addSeeds(InetSocketAddress address, int addressCount);
+
+    /** Returns whether {@code connection} can carry requests. */
+    boolean acceptWelcome(Connection connection, Welcome welcome);
+
+    void onReady(List<PartitionOwner> owners);
+
+    void onCredentialRefused(VelocityException refusal);
+
+    /** {@code connection} has buffered output. */
+    void requestFlush(Connection connection);
+
+    void onResponse(Connection connection, ByteReader response);
+
+    void updateOwner(PartitionOwner owner);
+
+    void receiveLayout(ByteReader frame);
+
+    /** Returns the version of the schema in {@code frame}. */
+    long receiveSchema(ByteReader frame);
+
+    void onUnresponsive(Connection connection);
+
+    void onDisconnected(Connection connection);
+}

@@ -1,0 +1,51 @@
+package com.nivaro.velocity.client.internal.connection;
+
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.transport.TlsHandlers;
+import io.netty.channel.Channel;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
+
+/** Starts TLS on a new socket, and writes its HELLO with the credential. */
+public final class Handshake {
+    private final @Nullable BiFunction<String, Integer, SSLEngine> engineFactory;
+    private final @Nullable String secret;
+    private final Consumer<InetAddress> plaintextCheck;
+
+    /**
+     * Creates the handshake of one client.
+     *
+     * @param engineFactory takes the host and the port; null without TLS
+     * @param plaintextCheck throws {@code VelocityException} unless {@code secret} may go to an address without TLS
+     */
+    public Handshake(
+            @Nullable BiFunction<String, Integer, SSLEngine> engineFactory,
+            @Nullable String secret,
+            Consumer<InetAddress> plaintextCheck) {
+        this.engineFactory = engineFactory;
+        this.secret = secret;
+        this.plaintextCheck = plaintextCheck;
+    }
+
+    /** Prepares the connected {@code channel}, and then writes the frame to {@code output}. */
+    public void writeHello(Channel channel, InetSocketAddress address, Hello hello, ByteWriter output) {
+        if (engineFactory == null) {
+            plaintextCheck.accept(((InetSocketAddress) channel.remoteAddress()).getAddress());
+        } else {
+            SSLEngine engine = engineFactory.apply(address.getHostString(), address.getPort());
+            channel.pipeline().addFirst(TlsHandlers.createClientHandler(engine));
+        }
+        int prefixOffset = FrameType.HELLO.beginFrame(output);
+        hello.write(output);
+        if (secret != null) {
+            output.writeString(secret);
+        }
+        output.endLengthPrefix(prefixOffset);
+    }
+}

@@ -1,0 +1,190 @@
+package com.nivaro.velocity.client.internal.routing;
+
+import com.nivaro.velocity.client.internal.connection.Connection;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses among the replicas of one partition, identified by their index. Confined to the I/O thread. */
+public final class PartitionRoute {
+    private static final int BOUNDED_STALE = 1;
+    private static final int MIN_POSITION = 2;
+    private static final int SECONDARY_KEY = 4;
+    private static final long LAG_PROBE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    private static final int READ_CLASS_COUNT = 8;
+    private static final int REPLICA_COUNT = ClusterLayout.ZONE_COUNT;
+    private static final long NOT_LAGGING = Long.MIN_VALUE;
+    private static final int MAX_RETRIES_AT_FORMER_OWNER = 3;
+
+    /** In the order of {@link ClusterLayout#getHolders}, so the current replicas, which serve reads, come first. */
+    private Connection[] connections = {};
+
+    private final int localIndex;
+    private final ForwardingRamp forwardingRamp = new ForwardingRamp(System.nanoTime());
+
+    /** By read class and replica: when to probe a lagging replica next. */
+    private final long[] probeNanos = new long[READ_CLASS_COUNT * REPLICA_COUNT];
+
+    private int ownerIndex = Request.NONE;
+    private long ownerEpoch = -1;
+
+    PartitionRoute(int localIndex) {
+        this.localIndex = localIndex;
+        Arrays.fill(probeNanos, NOT_LAGGING);
+    }
+
+    /** Groups reads by what they wait for: a replica that is too slow for one class can still serve another. */
+    public static int getReadClass(boolean boundedStale, boolean hasMinPosition, boolean secondaryKey) {
+        return (boundedStale ? BOUNDED_STALE : 0)
+                | (hasMinPosition ? MIN_POSITION : 0)
+                | (secondaryKey ? SECONDARY_KEY : 0);
+    }
+
+    /** Returns a time that a healthy replica rarely needs. A secondary key may wait for a second commit and proofs. */
+    static long getHedgeDelayNanos(int readClass) {
+        boolean isSecondary = (readClass & SECONDARY_KEY) != 0;
+        if (isSecondary && (readClass & BOUNDED_STALE) == 0) {
+            return TimeUnit.MILLISECONDS.toNanos(25);
+        }
+        return TimeUnit.MILLISECONDS.toNanos(isSecondary && (readClass & MIN_POSITION) != 0 ? 10 : 8);
+    }
+
+    /** Returns an array that never changes, so that requests can keep it. */
+    Connection[] getConnections() {
+        return connections;
+    }
+
+    void setConnections(Connection[] newConnections) {
+        if (!Arrays.equals(connections, newConnections)) {
+            int ownerNodeId = ownerIndex == Request.NONE ? NodeAddress.NO_NODE : connections[ownerIndex].getNodeId();
+            if (connections.length > 0
+                    && connections[localIndex].getNodeId() != newConnections[localIndex].getNodeId()) {
+                forwardingRamp.recordMove(System.nanoTime());
+            }
+            connections = newConnections;
+            ownerIndex = findIndex(ownerNodeId);
+        }
+    }
+
+    /** Returns the replica whose zone is {@code zoneOffset} after the client's. */
+    Connection getReplicaAfterLocal(int zoneOffset) {
+        return connections[(localIndex + zoneOffset) % REPLICA_COUNT];
+    }
+
+    int findIndex(int nodeId) {
+        for (int index = 0; index < connections.length; index++) {
+            if (connections[index].getNodeId() == nodeId) {
+                return index;
+            }
+        }
+        return Request.NONE;
+    }
+
+    /** Records a claim of ownership, and returns whether it is newer than the previous one. */
+    boolean updateOwner(int nodeId, long epoch) {
+        int index = findIndex(nodeId);
+        if (index == Request.NONE || epoch <= ownerEpoch) {
+            return false;
+        }
+        ownerIndex = index;
+        ownerEpoch = epoch;
+        return true;
+    }
+
+    /** Sends writes straight to the owner for a while, if the replica at {@code index} is the one that forwards them. */
+    void recordWriteFailure(int index, long nowNanos) {
+        if (index == localIndex) {
+            forwardingRamp.recordFailure(nowNanos);
+        }
+    }
+
+    /** Returns the connection to this zone's replica, unless that is the owner or is not responding. */
+    @Nullable
+    Connection findForwarder() {
+        return localIndex != ownerIndex && connections[localIndex].isResponsive() ? connections[localIndex] : null;
+    }
+
+    /**
+     * Returns this zone's replica for a first attempt, because it answers a round trip sooner than a remote owner.
+     * Otherwise returns the owner; or each replica in turn if it is unknown, unreachable or keeps denying its ownership.
+     */
+    int chooseWriteIndex(Request<?> request, long nowNanos) {
+        if (connections[localIndex].isFailing()) {
+            forwardingRamp.recordFailure(nowNanos);
+        }
+        if (request.triedMask == 0
+                && request.type.isForwardable()
+                && ThreadLocalRandom.current().nextDouble() < forwardingRamp.getShare(nowNanos)
+                && connections[localIndex].isResponsive()) {
+            return localIndex;
+        }
+        if (ownerIndex != Request.NONE && connections[ownerIndex].isUnreachable() && request.type.isForwardable()) {
+            for (int step = 0; step < REPLICA_COUNT; step++) {
+                int index = (localIndex + request.retryCount + step) % REPLICA_COUNT;
+                if (connections[index].isResponsive()) {
+                    return index;
+                }
+            }
+        }
+        boolean denied =
+                request.retryCount > MAX_RETRIES_AT_FORMER_OWNER && request.wasRefusedWith(ErrorCode.NOT_OWNER);
+        return ownerIndex == Request.NONE || denied
+                ? (request.partition + request.retryCount) % connections.length
+                : ownerIndex;
+    }
+
+    /** Returns the best writable replica outside {@code excludedMask}, or {@link Request#NONE}. */
+    int chooseReadIndex(int readClass, int excludedMask) {
+        int bestIndex = Request.NONE;
+        int bestRank = Integer.MAX_VALUE;
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            int rank = (isLagging(readClass, index) ? 3 : 0) + (index == localIndex ? 0 : index == ownerIndex ? 1 : 2);
+            if (rank < bestRank && (excludedMask & 1 << index) == 0 && connections[index].isWritable()) {
+                bestIndex = index;
+                bestRank = rank;
+            }
+        }
+        return bestIndex;
+    }
+
+    /** Returns a lagging replica that should get a copy of a new read now, or {@link Request#NONE}. */
+    int pollProbeIndex(int readClass, long nowNanos) {
+        for (int index = 0; index < REPLICA_COUNT; index++) {
+            if (isLagging(readClass, index)
+                    && probeNanos[readClass * REPLICA_COUNT + index] <= nowNanos
+                    && connections[index].isWritable()) {
+                probeNanos[readClass * REPLICA_COUNT + index] = nowNanos + LAG_PROBE_INTERVAL_NANOS;
+                return index;
+            }
+        }
+        return Request.NONE;
+    }
+
+    /** A replica lags from when another one overtakes it until it is the first to answer a read. */
+    void recordReadAnswer(int readClass, int firstIndex, int answeringIndex) {
+        probeNanos[readClass * REPLICA_COUNT + answeringIndex] = NOT_LAGGING;
+        if (firstIndex != answeringIndex && !isLagging(readClass, firstIndex)) {
+            probeNanos[readClass * REPLICA_COUNT + firstIndex] = System.nanoTime() + LAG_PROBE_INTERVAL_NANOS;
+        }
+    }
+
+    /** A node that comes back is behind, and would hold more reads than the hedge budget can move away. */
+    void recordDisconnection(Connection connection) {
+        int index = Arrays.asList(connections).indexOf(connection);
+        recordWriteFailure(index, System.nanoTime());
+        if (index >= 0 && index < REPLICA_COUNT) {
+            for (int readClass = 0; readClass < READ_CLASS_COUNT; readClass++) {
+                probeNanos[readClass * REPLICA_COUNT + index] = System.nanoTime();
+            }
+        }
+    }
+
+    private boolean isLagging(int readClass, int index) {
+        return probeNanos[readClass * REPLICA_COUNT + index] != NOT_LAGGING;
+    }
+}

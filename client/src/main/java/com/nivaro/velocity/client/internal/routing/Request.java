@@ -1,0 +1,185 @@
+package com.nivaro.velocity.client.internal.routing;
+
+import com.nivaro.velocity.client.internal.connection.Connection;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One request frame and the future of its answer. The caller's thread sets it up; after {@code Submitter#submit}, the
+ * fields belong to the I/O thread.
+ *
+ * <p>A request has at most one unanswered attempt per candidate connection, so all attempts share one request id.
+ */
+public final class Request<T> extends ClientFuture<T> {
+    public static final int NONE = -1;
+
+    private static final Connection[] NO_CANDIDATES = {};
+
+    /** How a request is routed and retried. */
+    public enum Kind {
+        /** Goes to the owner, at first through the replica in the client's zone. */
+        WRITE,
+        /** Goes to any replica, or to {@code pinnedNodeId}. */
+        READ,
+        /** Goes to {@code pinnedNodeId}, and fails if that node is unreachable. */
+        OPERATOR,
+        /** Has a clear sensitive value, so it goes to any node, or to {@code pinnedNodeId}, which hashes and routes it. */
+        UNROUTED,
+        /** Is never sent; completes when the first node has described the cluster. */
+        DISCOVERY
+    }
+
+    /** Decodes the body of a successful response. */
+    public interface Decoder<T> {
+        T decodeAnswer(ByteReader answer, int partition, int nodeId);
+    }
+
+    public final Kind kind;
+    final FrameType type;
+    final int partition;
+    final ByteWriter body;
+    public final long deadlineNanos;
+    public final Decoder<T> decoder;
+    public int pinnedNodeId = NodeAddress.NO_NODE;
+
+    /** The shard of an operator request that has no partition. */
+    public int shardIndex = NONE;
+
+    /** See {@link PartitionRoute#getReadClass}. */
+    public int readClass;
+
+    /** Chooses the node that routes an unrouted request. It follows from the key, whose requests so stay in order. */
+    public int affinity;
+
+    long id;
+
+    /** When nodes should give up: early enough for their refusal to arrive before {@code deadlineNanos}. */
+    long nodeDeadlineNanos;
+
+    Connection[] candidates = NO_CANDIDATES;
+
+    /** Bit i is set while {@code candidates[i]} has an unanswered attempt. */
+    int pendingMask;
+
+    /** Bit i is set if {@code candidates[i]} has had an attempt since the last back-off. */
+    int triedMask;
+
+    int firstCandidateIndex = NONE;
+    int retryCount;
+
+    /** Whether an attempt that is no longer pending may have been logged. */
+    boolean possiblyLogged;
+
+    @Nullable
+    VelocityException lastRefusal;
+
+    // The intrusive list of RequestTable.
+    int bucketIndex = NONE;
+    long wakeNanos;
+
+    @Nullable
+    Request<?> previousInBucket;
+
+    @Nullable
+    Request<?> nextInBucket;
+
+    public Request(Kind kind, FrameType type, int partition, ByteWriter body, long deadlineNanos, Decoder<T> decoder) {
+        this.kind = kind;
+        this.type = type;
+        this.partition = partition;
+        this.body = body;
+        this.deadlineNanos = deadlineNanos;
+        this.decoder = decoder;
+    }
+
+    /** Returns the index of {@code connection} in {@code candidates} if it has a pending attempt, or {@link #NONE}. */
+    int findPendingIndex(Connection connection) {
+        for (int index = 0; index < candidates.length; index++) {
+            if (candidates[index] == connection && isPendingAt(index)) {
+                return index;
+            }
+        }
+        return NONE;
+    }
+
+    /** Adopts the route of a newer map. The answer to an attempt at a connection that has left it is not awaited. */
+    void setCandidates(Connection[] newCandidates) {
+        int newPendingMask = 0;
+        for (int index = 0; pendingMask != 0 && index < newCandidates.length; index++) {
+            newPendingMask |= findPendingIndex(newCandidates[index]) == NONE ? 0 : 1 << index;
+        }
+        possiblyLogged |= Integer.bitCount(newPendingMask) < Integer.bitCount(pendingMask);
+        pendingMask = newPendingMask;
+        candidates = newCandidates;
+    }
+
+    boolean isPendingAt(int candidateIndex) {
+        return (pendingMask & 1 << candidateIndex) != 0;
+    }
+
+    boolean wasRefusedWith(ErrorCode code) {
+        return lastRefusal != null && lastRefusal.getCode() == code;
+    }
+
+    boolean isOutcomeUnknown() {
+        return (possiblyLogged || pendingMask != 0) && hasEffect();
+    }
+
+    /** A binding alone decides nothing, and the first byte of a metadata command says whether it is a dry run. */
+    public boolean hasEffect() {
+        return switch (type) {
+            case APPEND, DECIDE, ACCEPT_RESTORE, ACCEPT_DATA_LOSS -> true;
+            case METADATA_COMMAND -> body.getArray()[0] == 0;
+            default -> false;
+        };
+    }
+
+    /** Returns whether an attempt other than the one that completed this request may have been logged. */
+    public boolean hasUnansweredAttempt() {
+        return possiblyLogged || Integer.bitCount(pendingMask) > 1;
+    }
+
+    /**
+     * Returns the error of a decision that may have bound its idempotency key before {@code cause}, which then must not
+     * promise that it bound nothing. A repetition of the call binds nothing, and reports the cause's own code.
+     */
+    public static VelocityException getErrorAfterBinding(VelocityException cause) {
+        return switch (cause.getCode()) {
+            case OVERLOADED, NO_QUORUM, IDENTITY_CONFLICT -> cause;
+            default ->
+                new VelocityException(
+                        ErrorCode.NO_QUORUM,
+                        "the decision was not executed, but its idempotency key may be bound to its key: "
+                                + cause.getMessage());
+        };
+    }
+
+    /** Returns the error to report when {@code cause} ends this request. */
+    VelocityException getFinalError(VelocityException cause) {
+        if (isOutcomeUnknown() && cause.getCode() != ErrorCode.IDENTITY_CONFLICT) {
+            return new VelocityException(
+                    ErrorCode.OUTCOME_UNKNOWN,
+                    (type.isForwardable()
+                                    ? "the write may have taken effect; retry it with the same identity: "
+                                    : "the command may have taken effect, or may still; it is safe to repeat: ")
+                            + cause.getMessage());
+        }
+        if (type == FrameType.BIND && (possiblyLogged || pendingMask != 0)) {
+            return getErrorAfterBinding(cause);
+        }
+        return switch (cause.getCode()) {
+            case POSITION_NOT_REACHED ->
+                type.isForwardable()
+                        ? new VelocityException(ErrorCode.NO_QUORUM, String.valueOf(cause.getMessage()))
+                        : cause;
+            case NOT_OWNER, WRONG_SHARD, OUTCOME_UNKNOWN ->
+                new VelocityException(ErrorCode.NO_QUORUM, String.valueOf(cause.getMessage()));
+            default -> cause;
+        };
+    }
+}

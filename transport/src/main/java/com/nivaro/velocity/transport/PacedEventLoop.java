@@ -1,0 +1,114 @@
+package com.nivaro.velocity.transport;
+
+import io.netty.channel.IoHandlerContext;
+import io.netty.channel.SingleThreadIoEventLoop;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
+
+/**
+ * An event loop that calls a function once per iteration, after all ready sockets and queued tasks, and then sleeps
+ * until the deadline that the function returns.
+ *
+ * <p>A packet costs as much CPU as about ten requests, so the loop limits its rate of socket writes: each write delays
+ * the next iteration. An idle loop still sends at once, and a busy one sends batches. A pause is short, because it also
+ * delays input, so with many sockets the rate is kept by {@link #writeDeferrable} skipping iterations. Measurements:
+ * {@code journal/write-pacing.md} and {@code journal/scale-out.md}.
+ */
+public final class PacedEventLoop extends SingleThreadIoEventLoop {
+    private static final long MAX_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
+
+    private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
+
+    /** A shorter sleep costs more than it saves. */
+    private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+
+    private final long nanosPerWrite;
+    private final LongSupplier iteration;
+    private final IoHandlerContext waitContext = new WaitContext();
+    private int writeCount;
+    private long resumeNanos = System.nanoTime();
+    private long wakeUpNanos;
+
+    /** The instant from which the writes so far are within the rate limit. */
+    private long nextWriteNanos = resumeNanos;
+
+    private long deferralEndNanos = resumeNanos;
+    private boolean hasDeferredWrites;
+
+    /** {@code iteration} returns its next deadline on the scale of {@link System#nanoTime}, or the largest long. */
+    public PacedEventLoop(ThreadFactory threadFactory, int maxWritesPerSecond, LongSupplier iteration) {
+        super(null, threadFactory, NettyTransport.createHandlerFactory());
+        this.iteration = iteration;
+        nanosPerWrite = TimeUnit.SECONDS.toNanos(1) / maxWritesPerSecond;
+    }
+
+    /** Counts socket writes of the current iteration. */
+    public void recordWrites(int count) {
+        writeCount += count;
+    }
+
+    /**
+     * Calls {@code writer}, which returns its number of socket writes, unless earlier writes still exceed the rate
+     * limit. In that case another iteration follows when they no longer do, at most 3 ms after the previous call.
+     */
+    public void writeDeferrable(IntSupplier writer) {
+        long nowNanos = System.nanoTime();
+        hasDeferredWrites = Math.min(nextWriteNanos, deferralEndNanos) - nowNanos >= MIN_PAUSE_NANOS;
+        if (!hasDeferredWrites) {
+            nextWriteNanos = resumeNanos;
+            deferralEndNanos = nowNanos + MAX_DEFERRAL_NANOS;
+            writeCount += writer.getAsInt();
+        }
+    }
+
+    @Override
+    protected int runIo() {
+        wakeUpNanos = iteration.getAsLong();
+        long nowNanos = System.nanoTime();
+        if (nowNanos < resumeNanos) {
+            // The monotonic clock has stepped back, and the pause would last until it has made up for that.
+            resumeNanos = nowNanos;
+            nextWriteNanos = nowNanos;
+            deferralEndNanos = nowNanos;
+        }
+        // Time spent working or waiting for input counts, so neither a saturated loop nor an idle one pauses.
+        nextWriteNanos = Math.max(nextWriteNanos, resumeNanos) + writeCount * nanosPerWrite;
+        writeCount = 0;
+        if (hasDeferredWrites) {
+            hasDeferredWrites = false;
+            wakeUpNanos = Math.min(wakeUpNanos, Math.min(nextWriteNanos, deferralEndNanos));
+        }
+        long pauseNanos = Math.min(nextWriteNanos, resumeNanos + MAX_PAUSE_NANOS) - nowNanos;
+        if (pauseNanos >= MIN_PAUSE_NANOS && wakeUpNanos > nowNanos) {
+            // Unlike a wait for sockets, this sleep is not interrupted by each packet and each queued task.
+            LockSupport.parkNanos(pauseNanos);
+            nowNanos = System.nanoTime();
+        }
+        resumeNanos = nowNanos;
+        if (nextScheduledTaskDeadlineNanos() >= 0 || wakeUpNanos == Long.MAX_VALUE) {
+            wakeUpNanos = Math.min(wakeUpNanos, nowNanos + delayNanos(nowNanos));
+        }
+        return ioHandler().run(waitContext);
+    }
+
+    /** The deadline is the timeout of the wait itself, so no timer task is scheduled or cancelled. */
+    private final class WaitContext implements IoHandlerContext {
+        @Override
+        public boolean canBlock() {
+            return !hasTasks() && wakeUpNanos > System.nanoTime();
+        }
+
+        @Override
+        public long delayNanos(long nowNanos) {
+            return Math.max(0, wakeUpNanos - nowNanos);
+        }
+
+        @Override
+        public long deadlineNanos() {
+            return wakeUpNanos;
+        }
+    }
+}

@@ -1,0 +1,40 @@
+package com.nivaro.velocity.transport;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class PacedEventLoopTest {
+    private static final int FLUSH_COUNT = 20;
+
+    private final PacedEventLoop loop = new PacedEventLoop(Thread::new, 1, this::runIteration);
+    private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+    private int flushCount;
+
+    /** At one write per second, 1,000 writes would delay the next flush for minutes if deferral had no limit. */
+    @Test
+    void runsDeferredWritesWithoutInputOrDeadlineThoughTheRateLimitIsExceeded() {
+        try {
+            loop.execute(() -> {});
+            assertThat(completion).succeedsWithin(Duration.ofSeconds(30));
+        } finally {
+            loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    private long runIteration() {
+        int previousFlushCount = flushCount;
+        loop.writeDeferrable(() -> {
+            flushCount++;
+            return 1000;
+        });
+        if (flushCount == FLUSH_COUNT) {
+            completion.complete(true);
+        }
+        // Only an iteration that has flushed asks for another, so the loop itself must wake up for deferred writes.
+        return flushCount > previousFlushCount && flushCount < FLUSH_COUNT ? System.nanoTime() : Long.MAX_VALUE;
+    }
+}
