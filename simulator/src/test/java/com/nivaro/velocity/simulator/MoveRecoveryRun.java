@@ -56,6 +56,7 @@ final class MoveRecoveryRun implements AutoCloseable {
     private final PlacementDriver driver;
     private final SplittableRandom random;
     private final Map<Integer, Long> capacityBytesByNode = new HashMap<>();
+    private final Map<Integer, Long> reportedCapacityBytesByNode = new HashMap<>();
     private final List<String> trace = new ArrayList<>();
     private long nextDestructionNanos;
 
@@ -110,29 +111,32 @@ final class MoveRecoveryRun implements AutoCloseable {
         simulation.close();
     }
 
-    /** Frees the full disks, adds a node to each zone, and drains and removes the dead nodes. */
+    /** Adds a node to each zone, drains and removes the dead nodes, and does the same to full ones or enlarges them. */
     private void repairCluster() {
         for (SimulatedNode node : cluster.getNodes()) {
             node.start();
-            long usedBytes = listPartitions(node.getId()).size() * PARTITION_BYTES;
-            capacityBytesByNode.merge(node.getId(), usedBytes + RESERVE_BYTES, Math::max);
+            if (random.nextBoolean()) {
+                long usedBytes = listPartitions(node.getId()).size() * PARTITION_BYTES;
+                capacityBytesByNode.merge(node.getId(), usedBytes + RESERVE_BYTES, Math::max);
+            }
         }
         if (random.nextInt(3) == 0) {
             submitCommand(new MetadataCommand.CancelMoves());
         }
-        List<Integer> deadIds = listMemberIds(SimulatedNode::isDestroyed);
+        List<Integer> drainedIds =
+                listMemberIds(node -> node.isDestroyed() || capacityBytesByNode.get(node.getId()) == 0);
         List<NodeAddress> newNodes = IntStream.rangeClosed(FAULTY_NODE_COUNT + 1, FAULTY_NODE_COUNT + 3)
                 .mapToObj(SimulatedCluster::createAddress)
                 .toList();
         // The nodes count as dead by the time that an operator has reacted.
         simulation.scheduler.runFor(1100 * MILLISECOND);
-        submitCommand(new MetadataCommand.Rebalance(newNodes, deadIds));
+        submitCommand(new MetadataCommand.Rebalance(newNodes, drainedIds));
         for (int attempt = 0; attempt < 3 && !waitForMoves(); attempt++) {
             cluster.countEvent("replans");
             submitCommand(new MetadataCommand.Rebalance(List.of(), List.of()));
         }
         assertThat(waitForMoves()).as("every move is complete").isTrue();
-        submitCommand(new MetadataCommand.RemoveNodes(deadIds));
+        submitCommand(new MetadataCommand.RemoveNodes(drainedIds));
     }
 
     private boolean waitForMoves() {
@@ -222,6 +226,7 @@ final class MoveRecoveryRun implements AutoCloseable {
         for (SimulatedNode node : cluster.getNodes()) {
             if (node.isRunning() && cluster.getLayout().findNode(node.getId()) != null) {
                 DiskReport disk = measureDisk(node);
+                reportedCapacityBytesByNode.put(node.getId(), capacityBytesByNode.get(node.getId()));
                 node.setFullDisk(disk.freeBytes() < RESERVE_BYTES);
                 driver.addReport(node.getId(), node.getReplicaReports(), disk);
             }
@@ -239,7 +244,7 @@ final class MoveRecoveryRun implements AutoCloseable {
                         .count();
                 assertThat(targetCount * PARTITION_BYTES + RESERVE_BYTES)
                         .as("the replicas of node %s fit", node.getId())
-                        .isLessThanOrEqualTo(capacityBytesByNode.get(node.getId()));
+                        .isLessThanOrEqualTo(reportedCapacityBytesByNode.get(node.getId()));
             }
         }
         simulation.scheduler.schedule(ROUND_NANOS, this::runRound);

@@ -22,6 +22,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,28 @@ class MetadataServiceTest {
 
         rolledBack.supportedLevels = new FeatureRange(1, 2);
         group.runUntil(() -> group.commitCommand(command).featureLevels().activeLevel() == 2);
+    }
+
+    @Test
+    void repairsItselfAfterTheTargetOfItsMoveAndThenAVoterOfAnotherZoneHaveDied() {
+        for (int seed = 1; seed <= SEED_COUNT; seed++) {
+            Group group = new Group(seed);
+            Supplier<MetadataState> state = () -> group.nodes.get(2).snapshot.state();
+            group.commitCommand(new MetadataCommand.Rebalance(List.of(), List.of(1)));
+            group.runUntil(() -> state.get().layout().isMoving(METADATA_PARTITION));
+            group.resumeSteps[3] = Integer.MAX_VALUE;
+            group.resumeSteps[1] = Integer.MAX_VALUE;
+
+            long version = group.commitCommand(new MetadataCommand.Rebalance(NODES.subList(0, 1), List.of(2, 4)))
+                    .version();
+            group.runUntil(() ->
+                    state.get().version() >= version && !state.get().layout().hasReplica(METADATA_PARTITION, 2));
+
+            assertThat(state.get().layout().getHolders(METADATA_PARTITION))
+                    .extracting(NodeAddress::id)
+                    .as("seed %s", seed)
+                    .containsExactlyInAnyOrder(1, 3, 5);
+        }
     }
 
     private static final class Group {
