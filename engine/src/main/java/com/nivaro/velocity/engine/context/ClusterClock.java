@@ -103,8 +103,11 @@ public final class ClusterClock {
                 highest - second <= AGREEMENT_MILLIS || (clockCount > 2 && second - lowest <= AGREEMENT_MILLIS);
         if (isSupported && !rejectsJump && (isUnanimous || !jumps)) {
             unconfirmedSinceNanos = UNKNOWN;
-        } else if (!isConfirmed(nowNanos)) {
-            return;
+        } else {
+            unconfirmedSinceNanos = unconfirmedSinceNanos == UNKNOWN ? nowNanos : unconfirmedSinceNanos;
+            if (nowNanos - unconfirmedSinceNanos < CONFIRMATION_NANOS) {
+                return;
+            }
         }
         isKnown = true;
         knownNanos = nowNanos;
@@ -158,12 +161,5 @@ public final class ClusterClock {
         return isBefore(logTime)
                 ? "log time is ahead of cluster time; it is repaired once the clocks of all three zones agree"
                 : null;
-    }
-
-    private boolean isConfirmed(long nowNanos) {
-        if (unconfirmedSinceNanos == UNKNOWN) {
-            unconfirmedSinceNanos = nowNanos;
-        }
-        return nowNanos - unconfirmedSinceNanos >= CONFIRMATION_NANOS;
     }
 }

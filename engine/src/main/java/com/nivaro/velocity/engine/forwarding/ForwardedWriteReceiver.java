@@ -36,7 +36,7 @@ public final class ForwardedWriteReceiver {
     }
 
     public void receiveWrites(int fromNodeId, ByteReader batch, long nowNanos) {
-        FollowerSession session = findSession(fromNodeId, batch.readLong(), batch.readVarLong());
+        FollowerSession session = openSession(fromNodeId, batch.readLong(), batch.readVarLong());
         if (session == null) {
             return;
         }
@@ -58,7 +58,7 @@ public final class ForwardedWriteReceiver {
     }
 
     /** Returns null if this replica cannot tell whether it has seen the batch before, and so must not refuse it. */
-    private @Nullable FollowerSession findSession(int nodeId, long incarnation, long epoch) {
+    private @Nullable FollowerSession openSession(int nodeId, long incarnation, long epoch) {
         FollowerSession session = epoch == sessionEpoch ? sessions.get(incarnation) : null;
         if (session == null && raft.isOwner() && epoch == raft.getEpoch()) {
             if (epoch != sessionEpoch) {

@@ -1,30 +1,60 @@
 package com.nivaro.velocity.engine.context;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.engine.host.FakeShardHost;
+import com.nivaro.velocity.engine.host.TestStates;
+import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaSource;
-import java.lang.reflect.Proxy;
+import com.nivaro.velocity.protocol.VelocityException;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class SchemaHolderTest {
-    private static final String STREAM = "  %s: {fields: {card: {type: string, sensitive: true}}, primary_key: card}\n";
+    private static final Schema NEXT_SCHEMA = TestStates.SCHEMA.parseSuccessor(
+            new SchemaSource(
+                    TestStates.SCHEMA_TEXT.replace(
+                            "merchant: string", "merchant: string, amount: {type: int, default: 0}"),
+                    false),
+            "test");
 
-    private final ShardHost host = (ShardHost)
-            Proxy.newProxyInstance(ShardHost.class.getClassLoader(), new Class<?>[] {ShardHost.class}, (_, _, _) -> 0L);
+    private final FakeShardHost host = new FakeShardHost();
+    private final SchemaHolder schemas = new SchemaHolder(host);
+    private final PartitionState state = TestStates.createState(0);
 
-    /** The cluster was created by 0.1.0, and this node has only the text of the version that added a stream later. */
+    @AfterEach
+    void closeState() {
+        state.close();
+    }
+
     @Test
-    void refusesALoggedRevisionThatHashesAStreamDifferentlyFromTheMetadata() {
-        SchemaSource first = new SchemaSource("streams:\n" + STREAM.formatted("charges"), false);
-        SchemaSource second = new SchemaSource(first.text() + STREAM.formatted("logins"), false);
-        Schema logged = Schema.parseHistory(List.of(first)).parseSuccessor(second, "s.yaml");
-        SchemaHolder holder = new SchemaHolder(host);
-        holder.adoptCommitted(Schema.parseHistory(List.of(first, second)));
+    void announcesOnlyANewerRevisionAndLogsItAfterADelay() {
+        List.of(NEXT_SCHEMA, TestStates.SCHEMA, NEXT_SCHEMA).forEach(schemas::adoptCommitted);
 
-        assertThatThrownBy(() -> holder.adoptApplied(logged))
-                .hasMessageContaining("stream logins has hashAlgorithm=SIPHASH");
+        assertThat(host.announcedSchemas).containsExactly(NEXT_SCHEMA);
+        assertThat(schemas.findDueSchema(state, TimeUnit.MILLISECONDS.toNanos(249)))
+                .isNull();
+        assertThat(schemas.findDueSchema(state, TimeUnit.MILLISECONDS.toNanos(250)))
+                .isSameAs(NEXT_SCHEMA);
+    }
+
+    @Test
+    void logsARevisionAtOnceThatAnotherReplicaHasApplied() {
+        schemas.adoptApplied(NEXT_SCHEMA);
+
+        assertThat(schemas.findDueSchema(state, 0)).isSameAs(NEXT_SCHEMA);
+    }
+
+    @Test
+    void makesARefusalRetryableOnlyWhileThePartitionLacksARevision() {
+        VelocityException refusal = new VelocityException(ErrorCode.UNKNOWN_STREAM, "no such stream");
+        assertThat(schemas.translateRefusal(state, refusal)).isSameAs(refusal);
+
+        schemas.adoptCommitted(NEXT_SCHEMA);
+        assertThat(schemas.translateRefusal(state, refusal).getCode()).isEqualTo(ErrorCode.POSITION_NOT_REACHED);
     }
 }

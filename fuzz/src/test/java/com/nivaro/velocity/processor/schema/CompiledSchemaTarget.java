@@ -24,7 +24,7 @@ public final class CompiledSchemaTarget implements FuzzTarget {
     /** Every member has the given presence, and is 1 or "a". */
     private record UniformValues(Presence presence) implements MemberValues {
         @Override
-        public Presence getPresence(Member member) {
+        public Presence loadMember(Member member) {
             return presence;
         }
 

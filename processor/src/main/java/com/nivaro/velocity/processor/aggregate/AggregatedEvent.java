@@ -66,7 +66,7 @@ public final class AggregatedEvent implements MemberValues {
     }
 
     @Override
-    public Presence getPresence(Member member) {
+    public Presence loadMember(Member member) {
         return member.id() < 0 || isPresent(member.id()) ? Presence.EXACT : Presence.ABSENT;
     }
 

@@ -29,7 +29,7 @@ final class SensitiveValues {
     /** Returns the message for the first misuse. */
     static Optional<String> findMisuse(Expression expression, boolean isResultSensitive) {
         SensitiveValues search = new SensitiveValues();
-        Optional<Member> source = search.findSource(expression.getRoot());
+        Optional<Member> source = search.traceSource(expression.getRoot());
         if (search.misusedMember != null) {
             return Optional.of(search.misusedMember + TEST_MESSAGE);
         }
@@ -40,12 +40,12 @@ final class SensitiveValues {
     }
 
     /** Returns a sensitive member if the result is a hash or a list of hashes. */
-    private Optional<Member> findSource(Instruction instruction) {
+    private Optional<Member> traceSource(Instruction instruction) {
         if (instruction.getOpcode() == Opcode.MEMBER) {
             return Optional.of(instruction.getMember()).filter(Member::isSensitive);
         }
         List<Optional<Member>> sources =
-                instruction.getOperands().stream().map(this::findSource).toList();
+                instruction.getOperands().stream().map(this::traceSource).toList();
         List<Optional<Member>> peers = switch (instruction.getOpcode()) {
             case EQUALS, IN, LIST -> sources;
             case CONDITIONAL -> sources.subList(1, sources.size());

@@ -76,10 +76,10 @@ final class DecisionValues implements MemberValues {
     }
 
     @Override
-    public Presence getPresence(Member member) {
+    public Presence loadMember(Member member) {
         int id = member.id();
         return switch (member.variable()) {
-            case AGGREGATES -> getAggregatePresence(id);
+            case AGGREGATES -> loadAggregate(id);
             case NOW -> Presence.EXACT;
             case PARAMS, EVENT, STATE ->
                 isIdentity(member) || getFields(member).isPresent(id) ? Presence.EXACT : Presence.ABSENT;
@@ -113,7 +113,7 @@ final class DecisionValues implements MemberValues {
     }
 
     /** An event that a window no longer covers would pass its limit without counting against it. */
-    private Presence getAggregatePresence(int aggregateId) {
+    private Presence loadAggregate(int aggregateId) {
         TimeWindow window = getResults().getWindow(aggregateId);
         if (checkedTime < logTime && checkedTime <= window.getCutoff(logTime)) {
             return Presence.EXPIRED;

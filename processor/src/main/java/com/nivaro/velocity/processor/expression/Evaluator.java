@@ -64,7 +64,7 @@ public final class Evaluator {
         for (Member[] namesakes : expression.stringMentions) {
             int longestLength = 0;
             for (Member member : namesakes) {
-                if (values.getPresence(member) == Presence.EXACT) {
+                if (values.loadMember(member) == Presence.EXACT) {
                     strings.clear();
                     longestLength = Math.max(longestLength, Ranges.getLength(loadMember(member)));
                 }
@@ -79,7 +79,7 @@ public final class Evaluator {
         return switch (instruction.opcode) {
             case CONSTANT -> evaluateConstant(instruction);
             case MEMBER -> evaluateMember(instruction.getMember());
-            case HAS_MEMBER -> toNumber(hasMember(instruction.getMember()));
+            case HAS_MEMBER -> toNumber(evaluatePresence(instruction.getMember()));
             case NOT -> evaluate(operands[0]) ^ 1;
             case AND -> evaluateChain(operands, 0);
             case OR -> evaluateChain(operands, 1);
@@ -93,7 +93,7 @@ public final class Evaluator {
                 toNumber(matchString(instruction.opcode, evaluate(operands[0]), evaluate(operands[1])));
             case LIST, MAP -> evaluateCollection(instruction);
             case RECORD -> evaluateRecord(operands);
-            case IN -> toNumber(findCell(operands[1], operands[0]) != CollectionArena.NOT_FOUND);
+            case IN -> toNumber(evaluateCellIndex(operands[1], operands[0]) != CollectionArena.NOT_FOUND);
             case INDEX -> evaluateIndex(instruction.type, operands[0], operands[1]);
         };
     }
@@ -106,7 +106,7 @@ public final class Evaluator {
     }
 
     private long evaluateMember(Member member) {
-        return switch (values.getPresence(member)) {
+        return switch (values.loadMember(member)) {
             case EXACT -> loadMember(member);
             case LOWER_BOUND -> isLegacy ? loadMember(member) : fail(FAILURE_UNDEFINED);
             case ABSENT -> fail(FAILURE_UNDEFINED);
@@ -118,8 +118,8 @@ public final class Evaluator {
         return member.type() == ValueType.STRING ? strings.addText(values.openText(member)) : values.getNumber(member);
     }
 
-    private boolean hasMember(Member member) {
-        Presence presence = values.getPresence(member);
+    private boolean evaluatePresence(Member member) {
+        Presence presence = values.loadMember(member);
         if (presence == Presence.EXPIRED) {
             fail(FAILURE_EXPIRED);
         }
@@ -173,7 +173,7 @@ public final class Evaluator {
         return switch (instruction.type.isNumber() && !isLegacy ? instruction.opcode : Opcode.CONSTANT) {
             case MEMBER -> {
                 Member member = instruction.getMember();
-                Presence presence = values.getPresence(member);
+                Presence presence = values.loadMember(member);
                 isLowerBound = presence == Presence.LOWER_BOUND;
                 yield isLowerBound || presence == Presence.EXACT ? loadMember(member) : evaluateMember(member);
             }
@@ -301,7 +301,7 @@ public final class Evaluator {
         int cell = start;
         for (Instruction access : accesses) {
             Member member = access.getMember();
-            if (hasMember(member)) {
+            if (evaluatePresence(member)) {
                 collections.setCell(cell++, ValueType.STRING, strings.addString(member.name()));
                 collections.setCell(cell++, member.type(), evaluateMember(member));
             }
@@ -312,7 +312,7 @@ public final class Evaluator {
     private long evaluateIndex(ValueType resultType, Instruction collection, Instruction key) {
         int cell;
         if (collection.type == ValueType.MAP) {
-            cell = findCell(collection, key);
+            cell = evaluateCellIndex(collection, key);
             cell += cell == CollectionArena.NOT_FOUND ? 0 : 1;
         } else {
             long list = evaluate(collection);
@@ -325,7 +325,7 @@ public final class Evaluator {
                 : fail(FAILURE_UNDEFINED);
     }
 
-    private int findCell(Instruction collection, Instruction element) {
+    private int evaluateCellIndex(Instruction collection, Instruction element) {
         long range = evaluate(collection);
         return collections.findCell(
                 collection.type,

@@ -13,7 +13,8 @@ public interface MemberValues {
         EXPIRED
     }
 
-    Presence getPresence(Member member);
+    /** Prepares the value of {@code member} for the getters, and returns whether it has one. */
+    Presence loadMember(Member member);
 
     /** Returns an integer, 0 or 1 for a boolean, or the bits of a double. The member must have a value. */
     long getNumber(Member member);

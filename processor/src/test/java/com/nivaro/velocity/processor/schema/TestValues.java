@@ -74,7 +74,7 @@ record TestValues(Map<String, Object> valuesByName, boolean isCapped) implements
     }
 
     @Override
-    public Presence getPresence(Member member) {
+    public Presence loadMember(Member member) {
         if (!valuesByName.containsKey(member.toString())) {
             return Presence.ABSENT;
         }

@@ -66,7 +66,7 @@ public final class FreshnessRounds {
         return true;
     }
 
-    /** Starts a round that rides on a message that is sent anyway. It does not delay a round that a read asks for. */
+    /** Starts a round that is piggybacked on another message. It does not delay a round that a read asks for. */
     public void startPiggybackedRound(long nowNanos) {
         boolean isIntervalOver = nowNanos - startNanosByRound[getSlot(startedRound)] >= options.roundIntervalNanos();
         if (isIntervalOver && requestedRound <= startedRound) {

@@ -98,7 +98,7 @@ public final class SlabAllocator implements AutoCloseable {
             slab.freeListHead = RawMemory.getLong(address);
         }
         if (++slab.usedBlockCount == slab.blockCount) {
-            getPartialSlabs(slab.blockBytes).clear(slab.index);
+            ensurePartialSlabs(slab.blockBytes).clear(slab.index);
             currentSlabs[sizeClass] = null;
         }
         return (long) slab.index << SLAB_INDEX_SHIFT | address >>> ALIGNMENT_BITS;
@@ -111,7 +111,7 @@ public final class SlabAllocator implements AutoCloseable {
         slab.freeListHead = address;
         usedBytes -= slab.blockBytes;
         if (slab.usedBlockCount-- == slab.blockCount) {
-            getPartialSlabs(slab.blockBytes).set(slab.index);
+            ensurePartialSlabs(slab.blockBytes).set(slab.index);
             currentSlabs[getSizeClass(slab.blockBytes)] = null;
         }
         if (slab.usedBlockCount == 0) {
@@ -145,7 +145,7 @@ public final class SlabAllocator implements AutoCloseable {
     }
 
     private Slab selectSlab(int blockBytes) {
-        int partialIndex = getPartialSlabs(blockBytes).nextSetBit(0);
+        int partialIndex = ensurePartialSlabs(blockBytes).nextSetBit(0);
         int emptyIndex = emptySlabs.nextSetBit(0);
         if (partialIndex >= 0 && (emptyIndex < 0 || partialIndex < emptyIndex)) {
             return slabs.get(partialIndex);
@@ -159,12 +159,12 @@ public final class SlabAllocator implements AutoCloseable {
         slab.blockCount = slab.byteCount / blockBytes;
         slab.freeListHead = 0;
         getChunk(slab).usedSlabCount++;
-        getPartialSlabs(blockBytes).set(slab.index);
+        ensurePartialSlabs(blockBytes).set(slab.index);
         return slab;
     }
 
     private void closeSlab(Slab slab) {
-        getPartialSlabs(slab.blockBytes).clear(slab.index);
+        ensurePartialSlabs(slab.blockBytes).clear(slab.index);
         emptySlabs.set(slab.index);
         Arrays.fill(currentSlabs, null);
         Chunk chunk = getChunk(slab);
@@ -215,7 +215,7 @@ public final class SlabAllocator implements AutoCloseable {
         return slab.chunk;
     }
 
-    private BitSet getPartialSlabs(int blockBytes) {
+    private BitSet ensurePartialSlabs(int blockBytes) {
         int sizeClass = getSizeClass(blockBytes);
         BitSet partial = partialSlabs[sizeClass];
         if (partial == null) {

@@ -11,7 +11,7 @@ final class FailureDetectorTest {
     private final FailureDetector detector = new FailureDetector();
 
     @Test
-    void suspectsAPunctualPeerOnceAndEarly() {
+    void suspectsAPeerWithRegularMessagesOnceAndEarly() {
         receiveInput(4_000, STEP_MILLIS);
         assertThat(measureTimeoutMillis()).isBetween(40, 60);
         assertThat(countSuspicions(1_000)).isZero();
