@@ -18,7 +18,7 @@ import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.config.TlsFiles;
-import com.nivaro.velocity.server.network.ClusterView;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.tls.NodeTls;

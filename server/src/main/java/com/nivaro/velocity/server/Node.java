@@ -9,26 +9,26 @@ import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.backup.BackupSettings;
-import com.nivaro.velocity.server.backup.NodeRestore;
 import com.nivaro.velocity.server.config.ConfiguredSchema;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
 import com.nivaro.velocity.server.http.HttpGateway;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import com.nivaro.velocity.server.metrics.NodeMetrics;
 import com.nivaro.velocity.server.metrics.ShardMetrics;
 import com.nivaro.velocity.server.network.Acceptor;
-import com.nivaro.velocity.server.network.ClusterView;
-import com.nivaro.velocity.server.network.MetadataThread;
 import com.nivaro.velocity.server.network.NetworkContext;
-import com.nivaro.velocity.server.network.ShardRouter;
-import com.nivaro.velocity.server.network.ShardThread;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.PeerAddresses;
 import com.nivaro.velocity.server.network.peer.PeerMonitor;
+import com.nivaro.velocity.server.restore.NodeRestore;
 import com.nivaro.velocity.server.security.NodeSecurity;
+import com.nivaro.velocity.server.shard.MetadataThread;
+import com.nivaro.velocity.server.shard.ShardRouter;
+import com.nivaro.velocity.server.shard.ShardThread;
 import com.nivaro.velocity.server.storage.BackgroundScrub;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.MetadataFile;
@@ -139,7 +139,13 @@ public final class Node implements AutoCloseable {
     private void openResources() throws IOException {
         long startNanos = System.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
-        List.of(RaftReplica.class, Shard.class, PartitionState.class, Token.class, ShardThread.class)
+        List.of(
+                        RaftReplica.class,
+                        Shard.class,
+                        PartitionState.class,
+                        Token.class,
+                        ShardThread.class,
+                        NetworkContext.class)
                 .forEach(ClassPreloader::loadPackage);
         ThreadPinner pinner = config.pinsThreads() ? new ThreadPinner(config.shardCount()) : null;
         NodeAddress self = config.layout().getNode(config.nodeId());

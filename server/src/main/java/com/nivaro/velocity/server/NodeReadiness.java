@@ -1,6 +1,6 @@
 package com.nivaro.velocity.server;
 
-import com.nivaro.velocity.server.network.ShardThread;
+import com.nivaro.velocity.server.shard.ShardThread;
 import java.time.Duration;
 import java.util.List;
 

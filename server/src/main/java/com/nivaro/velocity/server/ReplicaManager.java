@@ -8,7 +8,7 @@ import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.NetworkContext;
-import com.nivaro.velocity.server.network.ShardThread;
+import com.nivaro.velocity.server.shard.ShardThread;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;

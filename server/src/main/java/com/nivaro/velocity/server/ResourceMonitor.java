@@ -3,7 +3,7 @@ package com.nivaro.velocity.server;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.DiskReport;
-import com.nivaro.velocity.server.network.NodeResources;
+import com.nivaro.velocity.server.shard.NodeResources;
 import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import com.sun.management.OperatingSystemMXBean;

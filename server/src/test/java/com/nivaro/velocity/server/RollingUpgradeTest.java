@@ -15,7 +15,7 @@ import com.nivaro.velocity.server.backup.PaymentTraffic;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.config.NodeIdentity;
-import com.nivaro.velocity.server.network.ClusterView;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import java.io.IOException;
 import java.net.Socket;

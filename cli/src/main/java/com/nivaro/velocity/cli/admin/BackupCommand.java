@@ -6,7 +6,7 @@ import com.nivaro.velocity.cli.common.TextTable;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.backup.BackupSummary;
-import com.nivaro.velocity.server.backup.StoredBackups;
+import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

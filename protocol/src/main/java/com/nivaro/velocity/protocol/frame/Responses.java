@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.function.Consumer;
 
 /** Writes {@link FrameType#RESPONSE} frames. */
 public final class Responses {
@@ -18,6 +19,12 @@ public final class Responses {
         int prefixOffset = FrameType.RESPONSE.beginFrame(writer);
         writer.writeVarLong(requestId).writeByte(STATUS_OK);
         return prefixOffset;
+    }
+
+    public static void writeAnswer(ByteWriter writer, long requestId, Consumer<ByteWriter> bodyEncoder) {
+        int prefixOffset = beginAnswer(writer, requestId);
+        bodyEncoder.accept(writer);
+        writer.endLengthPrefix(prefixOffset);
     }
 
     /** Returns the body of the answer to a {@link Hello}, or throws the refusal as a {@link VelocityException}. */

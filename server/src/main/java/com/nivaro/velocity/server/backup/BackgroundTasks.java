@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.concurrent.Future;
 
 /** Reports the failures of tasks that ran on a thread pool. */
-final class BackgroundTasks {
+public final class BackgroundTasks {
     private BackgroundTasks() {}
 
     /** Throws the exception of the first of the finished {@code tasks} that failed. */
-    static void requireSuccess(List<? extends Future<?>> tasks) throws IOException {
+    public static void requireSuccess(List<? extends Future<?>> tasks) throws IOException {
         for (Future<?> task : tasks) {
             if (task.state() == Future.State.FAILED) {
                 switch (task.exceptionNow()) {

@@ -29,7 +29,7 @@ public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas)
     }
 
     /** Throws {@link ConfigException} if a node with {@code config} would misread the backup's data. */
-    void requireMatch(NodeConfig config, Schema schema) {
+    public void requireMatch(NodeConfig config, Schema schema) {
         if (schema.getDescriptor().hasSensitiveField()
                 && config.security().getSecretFingerprint() != secretFingerprint) {
             throw new ConfigException(

@@ -11,7 +11,7 @@ import java.util.UUID;
  * @param byteCount the size of its files, including those that it shares with other backups
  */
 public record BackupSummary(String id, Instant cutTime, UUID clusterId, int partitionCount, long byteCount) {
-    static BackupSummary fromCatalog(BackupCatalog catalog) {
+    public static BackupSummary fromCatalog(BackupCatalog catalog) {
         return new BackupSummary(
                 catalog.getId(),
                 catalog.cutTime(),

@@ -19,7 +19,7 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     private static final Logger LOGGER = LoggerFactory.getLogger(FrameHandler.class);
 
     public final Channel channel;
-    final FrameBuffer frames;
+    public final FrameBuffer frames;
     private final int maxFrameBytes;
     private boolean receiving = true;
 
@@ -30,7 +30,7 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     }
 
     /** Moves a channel that has been deregistered from its previous loop to {@code loop}, and starts to read it. */
-    static void adoptChannel(EventLoop loop, Channel channel, Supplier<FrameHandler> handlerFactory) {
+    public static void adoptChannel(EventLoop loop, Channel channel, Supplier<FrameHandler> handlerFactory) {
         loop.register(channel).addListener(registration -> {
             if (registration.isSuccess() && channel.isActive()) {
                 FatalErrors.runOrHalt(() -> {
@@ -54,12 +54,12 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
     public void onTlsFailure(String description) {}
 
     /** Leaves further frames in {@link #frames}. */
-    final void stopReceiving() {
+    public final void stopReceiving() {
         receiving = false;
         channel.config().setAutoRead(false);
     }
 
-    final boolean isReceiving() {
+    public final boolean isReceiving() {
         return receiving;
     }
 

@@ -60,7 +60,7 @@ public final class IncomingConnection {
     /** Answers the HELLO, and closes the connection. */
     public void sendAnswer(Consumer<ByteWriter> bodyEncoder) {
         ByteWriter answer = new ByteWriter();
-        MetadataRequests.writeAnswer(answer, 0, bodyEncoder);
+        Responses.writeAnswer(answer, 0, bodyEncoder);
         sendLastFrame(answer);
     }
 
@@ -76,25 +76,25 @@ public final class IncomingConnection {
     }
 
     /** Returns the authenticated caller, who counts against the node's limit of clients from now on. */
-    Caller admitClient(ByteReader rest) {
+    public Caller admitClient(ByteReader rest) {
         Caller caller = authenticateCaller(rest, "binary:HELLO");
         clientAdmission.run();
         return caller;
     }
 
-    void startTransfer(Consumer<ChannelStreams> handler) {
+    public void startTransfer(Consumer<ChannelStreams> handler) {
         ChannelStreams streams = new ChannelStreams(channel, helloHandler.frames.takeRemainingBytes());
         channel.pipeline().replace(helloHandler, null, streams.createHandler());
         Sockets.sendBuffer(channel, NodeHello.createAcceptance());
         handler.accept(streams);
     }
 
-    Channel getChannel() {
+    public Channel getChannel() {
         return channel;
     }
 
     /** Takes the channel off the acceptor's loop, and passes it to {@code adoption} with its buffered input. */
-    void releaseChannel(int readsPerIteration, BiConsumer<Channel, FrameBuffer> adoption) {
+    public void releaseChannel(int readsPerIteration, BiConsumer<Channel, FrameBuffer> adoption) {
         channel.config()
                 .<MaxMessagesRecvByteBufAllocator>getRecvByteBufAllocator()
                 .maxMessagesPerRead(readsPerIteration);

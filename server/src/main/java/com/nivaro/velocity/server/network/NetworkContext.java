@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.network;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.network.peer.PeerAddresses;
 import com.nivaro.velocity.server.network.peer.PeerMonitor;

@@ -13,6 +13,8 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.DiskFailureTest;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.restore.NodeRestore;
+import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

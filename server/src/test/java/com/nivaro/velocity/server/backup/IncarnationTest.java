@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.restore.StoredBackups;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.InProcessCluster;
-import com.nivaro.velocity.server.backup.NodeRestore;
-import com.nivaro.velocity.server.backup.StoredBackups;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.restore.NodeRestore;
+import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;

@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
  * is short for a peer with low jitter, and on a busy machine it exceeds the election timeout and has no effect.
  * Measurements: {@code journal/failover.md}.
  */
-final class FailureDetector {
+public final class FailureDetector {
     private static final long BASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
     private static final int SILENCE_MULTIPLIER = 3;
 
@@ -31,7 +31,7 @@ final class FailureDetector {
     private boolean isSuspected;
 
     /** Thread-safe. */
-    void recordInput() {
+    public void recordInput() {
         if (!hasInput) {
             hasInput = true;
         }

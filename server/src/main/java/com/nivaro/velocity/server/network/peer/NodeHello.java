@@ -11,7 +11,7 @@ import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.NodeConfig;
-import com.nivaro.velocity.server.network.ClusterView;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import java.util.Arrays;
 import java.util.function.Consumer;
 

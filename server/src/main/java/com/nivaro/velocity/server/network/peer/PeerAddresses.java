@@ -1,7 +1,7 @@
 package com.nivaro.velocity.server.network.peer;
 
 import com.nivaro.velocity.protocol.NodeAddress;
-import com.nivaro.velocity.server.network.ClusterView;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import java.net.InetSocketAddress;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

@@ -60,11 +60,11 @@ public final class PeerMonitor {
         }
     }
 
-    PeerProcesses getProcesses() {
+    public PeerProcesses getProcesses() {
         return processes;
     }
 
-    PeerRefusals getRefusals() {
+    public PeerRefusals getRefusals() {
         return refusals;
     }
 

@@ -19,7 +19,7 @@ import java.util.function.IntPredicate;
  * of the receiver's process if it knows that. Only the process at the node's address receives this node's HELLO, so
  * knowing the id proves that the sender is that process. Thread-safe.
  */
-final class PeerProcesses {
+public final class PeerProcesses {
     private static final long UNKNOWN_PROCESS_ID = 0;
 
     /** A process that has just connected has sent no message yet. */
@@ -47,7 +47,7 @@ final class PeerProcesses {
     }
 
     /** Writes the end of the HELLO for {@code targetNodeId}. */
-    synchronized void writeProcessIds(ByteWriter hello, int targetNodeId) {
+    public synchronized void writeProcessIds(ByteWriter hello, int targetNodeId) {
         AdmittedProcess target = processesByNodeId.get(targetNodeId);
         hello.writeLong(ownProcessId).writeLong(target == null ? UNKNOWN_PROCESS_ID : target.id);
     }

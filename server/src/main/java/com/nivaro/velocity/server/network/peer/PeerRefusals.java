@@ -5,7 +5,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** The peers that this node keeps refusing, as counters of its status. Thread-safe. */
-final class PeerRefusals {
+public final class PeerRefusals {
     /** A refused peer tries again every second. */
     private static final long VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -20,7 +20,7 @@ final class PeerRefusals {
 
     private final Map<String, Refusal> latestByCounterName = new ConcurrentHashMap<>();
 
-    void recordRefusal(String counterName, int nodeId) {
+    public void recordRefusal(String counterName, int nodeId) {
         long nowNanos = System.nanoTime();
         latestByCounterName.compute(
                 counterName,

@@ -9,7 +9,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
-import com.nivaro.velocity.server.network.ClusterView;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardGauges;
@@ -20,10 +20,14 @@ import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.network.FrameHandler;
+import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.network.Sockets;
+import com.nivaro.velocity.server.network.link.PeerBatcher;
+import com.nivaro.velocity.server.network.link.PeerConnection;
+import com.nivaro.velocity.server.network.link.PeerLinks;
+import com.nivaro.velocity.server.network.link.ShardMailbox;
 import com.nivaro.velocity.server.network.peer.NodeHello;
-import com.nivaro.velocity.server.network.peer.PeerBatcher;
-import com.nivaro.velocity.server.network.peer.PeerConnection;
-import com.nivaro.velocity.server.network.peer.PeerLinks;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.storage.wal.ShardLog;

@@ -1,9 +1,10 @@
-package com.nivaro.velocity.server.network.peer;
+package com.nivaro.velocity.server.network.link;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.server.network.FrameHandler;
+import com.nivaro.velocity.server.network.peer.FailureDetector;
 import io.netty.channel.Channel;
 
 /** An incoming connection from a shard of another node. */

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network.peer;
+package com.nivaro.velocity.server.network.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.server.metadata.ClusterView;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,14 +38,14 @@ final class MetadataRequests {
                     ErrorCode.OVERLOADED, "%d metadata requests are waiting".formatted(MAX_PENDING_COMMANDS));
         }
         switch (type) {
-            case READ_METADATA -> writeAnswer(session.getResponseBuffer(), requestId, view::writeState);
+            case READ_METADATA -> Responses.writeAnswer(session.getResponseBuffer(), requestId, view::writeState);
             case METADATA_COMMAND ->
                 submitCommand(session, requestId, deadlineNanos, body.readBoolean(), MetadataCommand.read(body));
             case ACCEPT_DATA_LOSS -> {
                 pendingCount++;
                 metadata.runWithRaft(RaftReplica::acceptDataLoss);
-                metadata.runWithService(
-                        service -> sendResponse(session, response -> writeAnswer(response, requestId, writer -> {})));
+                metadata.runWithService(service ->
+                        sendResponse(session, response -> Responses.writeAnswer(response, requestId, writer -> {})));
             }
             default -> throw new MalformedDataException("the metadata group does not serve " + type);
         }
@@ -61,7 +62,7 @@ final class MetadataRequests {
             ClientSession session, long requestId, @Nullable MetadataState state, @Nullable Throwable failure) {
         sendResponse(session, response -> {
             if (state != null) {
-                writeAnswer(response, requestId, state::write);
+                Responses.writeAnswer(response, requestId, state::write);
             } else if (failure instanceof VelocityException refusal) {
                 Responses.writeError(response, requestId, refusal.getCode(), String.valueOf(refusal.getMessage()));
             } else {
@@ -78,11 +79,5 @@ final class MetadataRequests {
             pendingCount--;
             session.getResponseBuffer().writeBytes(response.getArray(), 0, response.getSize());
         });
-    }
-
-    static void writeAnswer(ByteWriter writer, long requestId, Consumer<ByteWriter> bodyEncoder) {
-        int prefixOffset = Responses.beginAnswer(writer, requestId);
-        bodyEncoder.accept(writer);
-        writer.endLengthPrefix(prefixOffset);
     }
 }

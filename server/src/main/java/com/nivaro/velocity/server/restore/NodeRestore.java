@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.backup;
+package com.nivaro.velocity.server.restore;
 
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.BackupEntries;
@@ -9,6 +9,9 @@ import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RestoredReplicas;
 import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.server.backup.BackgroundTasks;
+import com.nivaro.velocity.server.backup.BackupSettings;
+import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Welcome;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
 import io.netty.channel.Channel;

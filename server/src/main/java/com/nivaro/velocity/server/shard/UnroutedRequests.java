@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.RequestRouter;
@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import com.nivaro.velocity.server.network.NetworkContext;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -84,7 +85,7 @@ final class UnroutedRequests {
     private void sendAnswer(PendingRequest request, RequestRouter.RoutedAnswer answer) {
         if (answer.schemaVersion() <= announcedSchemaVersion.getAsLong()) {
             pendingBytes -= request.byteCount;
-            MetadataRequests.writeAnswer(
+            Responses.writeAnswer(
                     request.connection.getResponseBuffer(),
                     request.id,
                     writer -> writer.writeBytes(

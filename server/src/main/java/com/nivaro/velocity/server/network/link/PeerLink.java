@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network.peer;
+package com.nivaro.velocity.server.network.link;
 
 import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.network.FrameHandler;
 import com.nivaro.velocity.server.network.NetworkContext;
 import com.nivaro.velocity.server.network.Sockets;
+import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.transport.NettyTransport;

@@ -1,5 +1,6 @@
-package com.nivaro.velocity.server.backup;
+package com.nivaro.velocity.server.restore;
 
+import com.nivaro.velocity.server.backup.BackupSummary;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupVerifier;
 import com.nivaro.velocity.storage.file.DamagedStoreException;

@@ -1,8 +1,7 @@
-package com.nivaro.velocity.server.network.peer;
+package com.nivaro.velocity.server.network.link;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.server.network.ShardMailbox;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network.peer;
+package com.nivaro.velocity.server.network.link;
 
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.tls.NodeTls;

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.host.ClientSession;
@@ -7,6 +7,8 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import com.nivaro.velocity.server.network.FrameHandler;
+import com.nivaro.velocity.server.network.Sockets;
 import com.nivaro.velocity.server.security.Caller;
 import com.nivaro.velocity.server.security.FrameAuthorizer;
 import io.netty.channel.Channel;

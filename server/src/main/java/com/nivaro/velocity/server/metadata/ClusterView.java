@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
@@ -50,11 +50,11 @@ public final class ClusterView implements FeatureGate {
         return Objects.requireNonNull(knownNodes.get(nodeId));
     }
 
-    void writeState(ByteWriter writer) {
+    public void writeState(ByteWriter writer) {
         writer.writeBytes(current.encodedState());
     }
 
-    void setState(MetadataState state) {
+    public void setState(MetadataState state) {
         current = createVersion(state, getSchema());
     }
 

@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

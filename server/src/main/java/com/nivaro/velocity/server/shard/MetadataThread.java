@@ -1,4 +1,4 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
@@ -20,8 +20,11 @@ import com.nivaro.velocity.server.metadata.MetadataHost;
 import com.nivaro.velocity.server.metadata.MetadataService;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.metadata.SchemaCommands;
+import com.nivaro.velocity.server.network.FrameHandler;
+import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.network.Sockets;
+import com.nivaro.velocity.server.network.link.PeerLinks;
 import com.nivaro.velocity.server.network.peer.NodeHello;
-import com.nivaro.velocity.server.network.peer.PeerLinks;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;

@@ -1,7 +1,11 @@
-package com.nivaro.velocity.server.network;
+package com.nivaro.velocity.server.shard;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.Hello;
+import com.nivaro.velocity.server.metadata.ClusterView;
+import com.nivaro.velocity.server.network.ChannelStreams;
+import com.nivaro.velocity.server.network.ConnectionRouter;
+import com.nivaro.velocity.server.network.IncomingConnection;
 import com.nivaro.velocity.server.network.peer.PeerMonitor;
 import com.nivaro.velocity.server.security.Caller;
 import java.util.List;
