@@ -51,6 +51,10 @@ final class PeerDispatcher {
             case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, inputClock.readNanos());
             case CLOCK_REQUEST -> {}
             case CLOCK_REPLY -> context.clockSampler().receiveReply(fromNodeId, frame);
+            case DIGEST_SAMPLE ->
+                replica.getReplicaState()
+                        .getDigestComparison()
+                        .receiveSample(fromNodeId, frame, inputClock.readNanos());
             case DELTA_BATCH -> replica.receiveDeltaBatch(frame, inputClock.readNanos());
             case DELIVERED_DELTAS -> replica.getDeltaSource().getTrimmer().receiveDeliveries(frame);
             case FORWARDED_WRITES ->

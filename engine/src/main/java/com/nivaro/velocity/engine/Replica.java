@@ -53,7 +53,7 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
                 context.config().raftOptions(),
                 context.random().nextLong(),
                 nowNanos);
-        replicaState = new ReplicaState(context, raft, storage, recovered.checkpoint(), this, nowNanos);
+        replicaState = new ReplicaState(context, partition, raft, storage, recovered.checkpoint(), this, nowNanos);
         deltaSource = new DeltaSource(context, partition, raft, nowNanos);
         writes = new ReplicaWrites(context, rounds, partition, raft, replicaState, deltaSource.getTrimmer());
         reads = createReadQueue(nowNanos);
@@ -94,7 +94,9 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
         long deadline = writes.proposeCommands(nowNanos);
         deadline = Math.min(deadline, raft.poll(nowNanos));
         deadline = Math.min(deadline, writes.poll(nowNanos));
-        deadline = Math.min(deadline, deltaSource.poll(getState(), isProvenCurrent(nowNanos), nowNanos));
+        if (replicaState.getQuarantineReason() == null) {
+            deadline = Math.min(deadline, deltaSource.poll(getState(), isProvenCurrent(nowNanos), nowNanos));
+        }
         deadline = Math.min(deadline, reads.poll(nowNanos));
         replicaState.poll(nowNanos);
         if (nowNanos >= nextSweepNanos) {
@@ -165,7 +167,18 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
 
     @Override
     public boolean hasDamagedCheckpoint() {
-        return storage.hasDamage();
+        return storage.hasDamage() || replicaState.getDigestComparison().isOutvoted();
+    }
+
+    @Override
+    public boolean isShortOfResources() {
+        return super.isShortOfResources() || replicaState.getCheckpointer().hasFailed();
+    }
+
+    @Override
+    public boolean isApplyBlocked() {
+        return replicaState.getCheckpointer().hasFailed()
+                && replicaState.getCheckpointer().isBehind();
     }
 
     @Override
@@ -179,12 +192,12 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
     }
 
     @Override
-    public void onFetchStarted(VelocityException reason) {
+    public void onStateUnusable(VelocityException reason) {
         reads.close(reason);
     }
 
     @Override
-    public void onFetchCompleted(long nowNanos) {
+    public void onStateUsable(long nowNanos) {
         reads = createReadQueue(nowNanos);
     }
 

@@ -69,7 +69,10 @@ final class ReplicaWrites {
     }
 
     void receiveWrite(FrameType type, Request request, ByteReader body, long nowNanos) {
-        if (raft.isOwner() || !type.isForwardable() || !forwarder.tryForwardWrite(type, request, body, nowNanos)) {
+        if (raft.isOwner()
+                || replicaState.getQuarantineReason() != null
+                || !type.isForwardable()
+                || !forwarder.tryForwardWrite(type, request, body, nowNanos)) {
             admission.admitWrite(type, request, body);
         }
     }

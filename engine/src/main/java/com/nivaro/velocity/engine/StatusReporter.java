@@ -61,6 +61,13 @@ final class StatusReporter {
         if (problem == null && raft.getProblem().isEmpty()) {
             problem = context.clockSampler().findProblem(state, nowNanos);
         }
+        if (problem == null) {
+            problem = replica.getReplicaState().getQuarantineReason();
+        }
+        String failure = replica.getReplicaState().getStorage().findFailure();
+        if (problem == null && failure != null) {
+            problem = raft.getProblem().isEmpty() ? failure : raft.getProblem() + "; " + failure;
+        }
         return new ShardStatus.Replica(
                 replica.getPartition(),
                 raft.getRoleName(),

@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.apply.EntryApplier;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.request.EmptyWrite;
 import com.nivaro.velocity.processor.request.PreparedRead;
@@ -245,10 +246,11 @@ public final class PartitionState implements AutoCloseable {
         components.outbox().writeTrimCommand(sequenceByDestination, entry);
     }
 
-    /**
-     * Writes a command that carries this replica's digest as of the last applied digest command. Applying it throws
-     * {@link IllegalStateException} on a replica that had another digest there.
-     */
+    public StateDigest getDigest() {
+        return components.digest();
+    }
+
+    /** Writes a command that carries this replica's digest as of the last applied digest command. */
     public void writeDigestCommand(ByteWriter entry) {
         components.digest().writeCommand(entry);
     }

@@ -86,9 +86,9 @@ class CheckpointTest {
             follower.advanceCheckpoint();
             follower.advanceCheckpoint();
             follower.restartReplica(3);
-            assertThatThrownBy(() -> follower.applyEntry(writeDigestEntry(), null))
-                    .isInstanceOf(IllegalStateException.class)
-                    .hasMessageContaining("diverged: at offset=2");
+            assertThat(follower.getState().getDigest().getSampleOffset()).isEqualTo(2);
+            follower.getState().applyEntry(TestReplica.EPOCH, writeDigestEntry().toByteArray(), 1, null);
+            assertThat(follower.getState().getDigest().getMismatchCount()).isEqualTo(1);
         }
     }
 

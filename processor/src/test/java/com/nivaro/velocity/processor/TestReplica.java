@@ -117,6 +117,7 @@ public final class TestReplica implements AutoCloseable {
         } catch (VelocityException | MalformedDataException exception) {
             throw new AssertionError("a logged command was refused at apply", exception);
         }
+        requireEqualDigests();
     }
 
     /** Begins a checkpoint, or completes the one that has begun. */
@@ -193,6 +194,13 @@ public final class TestReplica implements AutoCloseable {
         state = new PartitionState(schema, partition, partitionCount, hashSeed, metadata);
         segments.forEach(segment -> segment.chunks().forEach(state::replayWindowChunk));
         log.subList(checkpointIndex, log.size()).forEach(payload -> state.applyEntry(EPOCH, payload, 1, null));
+        requireEqualDigests();
+    }
+
+    private void requireEqualDigests() {
+        assertThat(state.getDigest().getMismatchCount())
+                .as("digests that differ from the owner's")
+                .isZero();
     }
 
     @Override

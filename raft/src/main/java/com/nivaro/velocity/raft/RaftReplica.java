@@ -510,7 +510,8 @@ public final class RaftReplica {
         lastApplyNanos = context.nowNanos;
         while (log.getAppliedIndex() < log.getCommitIndex()
                 && !context.checkpoints.isFetching()
-                && !repair.holdsGrant()) {
+                && !repair.holdsGrant()
+                && (owner != null || !context.host.isApplyBlocked())) {
             if (remainingBytes <= 0) {
                 context.requestPoll();
                 break;

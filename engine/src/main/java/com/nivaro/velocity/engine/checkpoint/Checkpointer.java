@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.log.LogPoint;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when a replica takes a checkpoint, and follows it until it is durable. Apply never waits for one. */
@@ -19,6 +20,8 @@ public final class Checkpointer {
     private static final int MAX_BACKLOG_CHECKPOINTS = 4;
 
     private static final long MIN_BACKLOG_LIMIT_BYTES = 16L << 20;
+
+    private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private record Waiter(long index, Request request) {}
 
@@ -31,6 +34,8 @@ public final class Checkpointer {
     private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
     private @Nullable FrozenCheckpoint unwritten;
     private boolean running;
+    private boolean hasFailed;
+    private long retryNanos;
     private long checkpointIndex;
     private long requestedIndex;
     private long thresholdBytes;
@@ -88,9 +93,19 @@ public final class Checkpointer {
         }
         FrozenCheckpoint checkpoint = unwritten;
         // Other replicas can commit an entry before this one has synced it. The checkpoint stays behind the log.
-        if (checkpoint != null && raft.getDurableIndex() >= checkpoint.point().index()) {
+        if (checkpoint != null
+                && raft.getDurableIndex() >= checkpoint.point().index()
+                && (!hasFailed || nowNanos >= retryNanos)) {
             unwritten = null;
-            storage.writeCheckpoint(checkpoint.point(), checkpoint.cut(), () -> completeCheckpoint(checkpoint.point()));
+            storage.writeCheckpoint(checkpoint.point(), checkpoint.cut(), isDurable -> {
+                hasFailed = !isDurable;
+                if (isDurable) {
+                    completeCheckpoint(checkpoint.point());
+                } else {
+                    unwritten = checkpoint;
+                    retryNanos = context.host().getMonotonicNanos() + RETRY_DELAY_NANOS;
+                }
+            });
         }
     }
 
@@ -99,9 +114,14 @@ public final class Checkpointer {
         waiters.clear();
     }
 
-    /** Returns whether no checkpoint is running or awaited. */
+    /** Returns whether the last attempt to write a checkpoint has failed. */
+    public boolean hasFailed() {
+        return hasFailed;
+    }
+
+    /** Returns whether the state may be replaced: no checkpoint is running or awaited, or a failed one is between attempts. */
     public boolean isIdle() {
-        return !running && waiters.isEmpty();
+        return hasFailed ? unwritten != null : !running && waiters.isEmpty();
     }
 
     private boolean isDue(long nowNanos) {

@@ -17,16 +17,17 @@ import org.jspecify.annotations.Nullable;
  * the state with a peer's checkpoint, so callers must not keep what the getters return beyond {@link Listener}'s calls.
  */
 public final class ReplicaState implements AutoCloseable {
-    /** Told when a peer's checkpoint replaces the state. */
+    /** Told when clients may use the state. */
     public interface Listener {
-        /** The state must not be read until {@link #onFetchCompleted}. */
-        void onFetchStarted(VelocityException reason);
+        /** The state must not be read until {@link #onStateUsable}, because of a fetch or a quarantine. */
+        void onStateUnusable(VelocityException reason);
 
-        /** The state can be read again. It is the previous one if the fetch has failed. */
-        void onFetchCompleted(long nowNanos);
+        /** The state can be read again. A fetch may have replaced it. */
+        void onStateUsable(long nowNanos);
     }
 
     private final ShardContext context;
+    private final int partition;
     private final RaftReplica raft;
     private final TrackedStorage storage;
     private final Listener listener;
@@ -34,22 +35,26 @@ public final class ReplicaState implements AutoCloseable {
     private PartitionState state;
     private Checkpointer checkpointer;
     private BackupRecorder backupRecorder;
+    private DigestComparison digestComparison;
+    private @Nullable String quarantineReason;
     private int fetchSourceNodeId = NodeAddress.NO_NODE;
     private boolean fetchRunning;
 
     public ReplicaState(
             ShardContext context,
+            int partition,
             RaftReplica raft,
             TrackedStorage storage,
             RestoredCheckpoint checkpoint,
             Listener listener,
             long nowNanos) {
         this.context = context;
+        this.partition = partition;
         this.raft = raft;
         this.storage = storage;
         this.listener = listener;
         state = checkpoint.state();
-        attachState(checkpoint.point().index(), nowNanos);
+        attachState(checkpoint.point().index(), false, nowNanos);
     }
 
     public PartitionState getState() {
@@ -58,6 +63,15 @@ public final class ReplicaState implements AutoCloseable {
 
     public Checkpointer getCheckpointer() {
         return checkpointer;
+    }
+
+    public DigestComparison getDigestComparison() {
+        return digestComparison;
+    }
+
+    /** Returns why nothing may be answered from the state, which may have diverged, or null. */
+    public @Nullable String getQuarantineReason() {
+        return quarantineReason;
     }
 
     public TrackedStorage getStorage() {
@@ -76,6 +90,9 @@ public final class ReplicaState implements AutoCloseable {
 
     public void receiveBackupStep(Request request, ByteReader body, long nowNanos) {
         requireNoFetch();
+        if (quarantineReason != null) {
+            throw new VelocityException(ErrorCode.POSITION_NOT_REACHED, quarantineReason);
+        }
         backupRecorder.receiveStep(request, body, nowNanos);
     }
 
@@ -89,6 +106,7 @@ public final class ReplicaState implements AutoCloseable {
             startFetch();
         }
         if (!fetchRunning) {
+            updateQuarantine(nowNanos);
             checkpointer.poll(nowNanos);
             backupRecorder.poll(nowNanos);
         }
@@ -105,7 +123,21 @@ public final class ReplicaState implements AutoCloseable {
         state.close();
     }
 
-    private void attachState(long checkpointIndex, long nowNanos) {
+    private void updateQuarantine(long nowNanos) {
+        digestComparison.poll(nowNanos);
+        String previousReason = quarantineReason;
+        quarantineReason = digestComparison.findQuarantineReason(nowNanos);
+        if (quarantineReason != null && previousReason == null) {
+            listener.onStateUnusable(new VelocityException(ErrorCode.NO_QUORUM, quarantineReason));
+            backupRecorder.abortRecording("it is quarantined");
+        } else if (quarantineReason == null && previousReason != null) {
+            listener.onStateUsable(nowNanos);
+        }
+    }
+
+    private void attachState(long checkpointIndex, boolean isCopy, long nowNanos) {
+        digestComparison = new DigestComparison(context, partition, raft, state.getDigest(), isCopy);
+        quarantineReason = null;
         context.schemas().adoptApplied(state.getSchema());
         checkpointer = new Checkpointer(context, raft, state, storage, checkpointIndex, nowNanos);
         backupRecorder = new BackupRecorder(
@@ -123,7 +155,8 @@ public final class ReplicaState implements AutoCloseable {
         int sourceNodeId = fetchSourceNodeId;
         fetchSourceNodeId = NodeAddress.NO_NODE;
         fetchRunning = true;
-        listener.onFetchStarted(createFetchRefusal());
+        checkpointer.refuseWaiters(createFetchRefusal());
+        listener.onStateUnusable(createFetchRefusal());
         storage.fetchCheckpoint(sourceNodeId, raft.getMinimumFetchIndex(), this::completeFetch);
     }
 
@@ -131,14 +164,15 @@ public final class ReplicaState implements AutoCloseable {
         long nowNanos = context.host().getMonotonicNanos();
         fetchRunning = false;
         if (checkpoint == null) {
-            attachState(checkpointer.getCheckpointIndex(), nowNanos);
-            listener.onFetchCompleted(nowNanos);
+            if (quarantineReason == null) {
+                listener.onStateUsable(nowNanos);
+            }
             raft.onCheckpointFetchFailed(nowNanos);
         } else {
             state.close();
             state = checkpoint.state();
-            attachState(checkpoint.point().index(), nowNanos);
-            listener.onFetchCompleted(nowNanos);
+            attachState(checkpoint.point().index(), true, nowNanos);
+            listener.onStateUsable(nowNanos);
             raft.installCheckpoint(checkpoint.point(), nowNanos);
             context.host().getObserver().addFetchedCheckpoint();
         }

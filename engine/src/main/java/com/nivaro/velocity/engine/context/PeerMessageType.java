@@ -30,7 +30,9 @@ public enum PeerMessageType {
     /** A reply, before the entry: incarnation, epoch, entry index, command count, and each sequence number and command. */
     LOGGED_WRITES(8),
     /** A reply: incarnation, and the response frames of writes that were not logged, with sequence numbers as ids. */
-    REFUSED_WRITES(9);
+    REFUSED_WRITES(9),
+    /** Between the replicas of one partition: the offset of the last applied digest command, the digest there, and whether the state is an unconfirmed copy. */
+    DIGEST_SAMPLE(21);
 
     private static final PeerMessageType[] TYPES = values();
 

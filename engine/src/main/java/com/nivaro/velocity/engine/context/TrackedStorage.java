@@ -37,25 +37,28 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
+    public @Nullable String findFailure() {
+        return storage.findFailure();
+    }
+
+    @Override
     public boolean[] queryRecordFilter(List<byte[]> keys) {
         return storage.queryRecordFilter(keys);
     }
 
     @Override
-    public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
+    public void readRecords(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
         storage.readRecords(keys, trackWork(callback));
     }
 
     @Override
-    public void scanRecords(RecordScan scan, Runnable callback) {
-        Consumer<RecordScan> completion = trackWork(_ -> callback.run());
-        storage.scanRecords(scan, () -> completion.accept(scan));
+    public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
+        storage.scanRecords(scan, trackWork(callback));
     }
 
     @Override
-    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback) {
-        Consumer<LogPoint> completion = trackWork(_ -> callback.run());
-        storage.writeCheckpoint(point, cut, () -> completion.accept(point));
+    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
+        storage.writeCheckpoint(point, cut, trackWork(callback));
     }
 
     @Override

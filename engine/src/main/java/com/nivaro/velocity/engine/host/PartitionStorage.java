@@ -9,8 +9,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The files of one replica. No method blocks, and callbacks run later on the shard's thread. A failed fsync or a
- * damaged file stops the node instead of reaching a callback.
+ * The files of one replica. No method blocks, and callbacks run later on the shard's thread. Work that has
+ * failed may be repeated.
  */
 public interface PartitionStorage {
     LogStorage getLog();
@@ -18,14 +18,14 @@ public interface PartitionStorage {
     /** Returns false only for the keys that no completed checkpoint holds. It consults a filter in memory. */
     boolean[] queryRecordFilter(List<byte[]> keys);
 
-    /** Reads checkpointed records. The result has the value of each key, or null, in the order of {@code keys}. */
-    void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback);
+    /** Reads checkpointed records. The result has the value of each key, or null, in the order of {@code keys}. It is null after a failure. */
+    void readRecords(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback);
 
-    /** Runs {@code scan} over the checkpointed records, off the shard's thread. */
-    void scanRecords(RecordScan scan, Runnable callback);
+    /** Runs {@code scan} over the checkpointed records, off the shard's thread, and reports whether it succeeded. */
+    void scanRecords(RecordScan scan, Consumer<Boolean> callback);
 
-    /** Installs {@code cut} durably, and retries while the disk is full. */
-    void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback);
+    /** Installs {@code cut} durably, and reports whether it succeeded. */
+    void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback);
 
     /**
      * Replaces this replica's checkpoint, durably, by one of {@code sourceNodeId} at {@code minimumIndex} or later. On
@@ -35,6 +35,11 @@ public interface PartitionStorage {
 
     /** Returns whether damage has been found in the checkpoint, until {@link #fetchCheckpoint} replaces it. */
     boolean hasDamage();
+
+    /** Describes work on the files that has failed, until the same kind of work succeeds. */
+    default @Nullable String findFailure() {
+        return null;
+    }
 
     /** Returns null if the files are not on a real disk, and so cannot be backed up. */
     default @Nullable BackupStorage findBackupStorage() {

@@ -19,4 +19,7 @@ public interface ShardObserver {
     default void addWrittenCheckpoint(long durationNanos) {}
 
     default void addFetchedCheckpoint() {}
+
+    /** Reports that this replica's state differs from another's, of which either can be the wrong one. */
+    default void addDigestMismatch(int partition) {}
 }

@@ -117,7 +117,10 @@ public final class ReadQueue {
         }
         ReadBounds bounds = ReadBounds.read(body, context.getLayout().getPartitionCount());
         PreparedRead prepared = state.prepareRead(type, body);
-        Freshness freshness = prepared.isSecondaryKey() ? secondaryFreshness : primaryFreshness;
+        // A shortage can stop the deltas, and its remedy is a change of the schema, which needs this report.
+        boolean skipsDeltas =
+                type == FrameType.READ_SCHEMA_PROGRESS && context.host().getResourceShortage() != null;
+        Freshness freshness = prepared.isSecondaryKey() && !skipsDeltas ? secondaryFreshness : primaryFreshness;
         int weight = Math.max(1, prepared.getRecordKeys().length) + bounds.partitions().length / POSITIONS_PER_WEIGHT;
         PendingRead read = new PendingRead(
                 admission.admitRequest(request, weight, pendingWeight), bounds, prepared, freshness, weight);
@@ -227,6 +230,10 @@ public final class ReadQueue {
             pendingWeight -= read.weight;
             if (refusal != null) {
                 read.request.refuse(refusal);
+                return;
+            }
+            if (records == null) {
+                read.request.refuse(ErrorCode.NO_QUORUM, "the replica cannot read its stored records");
                 return;
             }
             read.checkpointedRecords = records;

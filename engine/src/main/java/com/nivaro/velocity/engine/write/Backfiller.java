@@ -100,7 +100,10 @@ final class Backfiller implements ClientSession {
             isBatchRunning = true;
             context.backfillPacer().recordStart(nowNanos);
             batchStartNanos = nowNanos;
-            storage.scanRecords(batch, () -> scannedBatch = batch);
+            storage.scanRecords(batch, isComplete -> {
+                scannedBatch = isComplete ? batch : null;
+                isBatchRunning = isComplete;
+            });
         }
     }
 

@@ -151,6 +151,9 @@ public final class Owner {
             if (nowNanos > write.request.deadlineNanos()) {
                 write.request.refuse(ErrorCode.OVERLOADED, "the request timed out before it was logged");
                 completeWrite(write);
+            } else if (write.hasFailedLookup) {
+                write.request.refuse(ErrorCode.OVERLOADED, "the owner cannot read its stored records");
+                completeWrite(write);
             } else if (timeProblem != null && write.prepared.getRequiredTime() > supportedTime) {
                 write.request.refuse(ErrorCode.NO_QUORUM, timeProblem);
                 completeWrite(write);

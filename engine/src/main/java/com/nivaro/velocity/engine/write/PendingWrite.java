@@ -24,6 +24,9 @@ public final class PendingWrite {
     /** The index of its command within the log entry. */
     int commandIndex;
 
+    /** Whether the storage has failed to read a record, so that {@link #stored} is incomplete. */
+    boolean hasFailedLookup;
+
     PendingWrite(Request request, PreparedWrite prepared, int bodyBytes, boolean expectsRecord) {
         weight = computeWeight(bodyBytes);
         this.expectsRecord = expectsRecord;

@@ -166,10 +166,11 @@ final class RecordLookups {
         });
     }
 
-    private void completeBatch(List<PendingWrite> batch, List<byte @Nullable []> values) {
+    private void completeBatch(List<PendingWrite> batch, @Nullable List<byte @Nullable []> values) {
         int valueIndex = 0;
         for (PendingWrite write : batch) {
-            for (int index = 0; index < write.stored.length; index++) {
+            write.hasFailedLookup = values == null;
+            for (int index = 0; values != null && index < write.stored.length; index++) {
                 if (write.stored[index] == null) {
                     write.stored[index] = values.get(valueIndex++);
                 }

@@ -75,6 +75,9 @@ public final class WriteAdmission {
 
     /** Returns why the owner refuses deltas too, or null if it does not. */
     public @Nullable String findLogOverload() {
+        if (replicaState.getQuarantineReason() != null) {
+            return replicaState.getQuarantineReason();
+        }
         if (currentOwner.get() != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
             return "replication is behind";
         }

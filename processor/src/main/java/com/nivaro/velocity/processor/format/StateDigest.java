@@ -14,13 +14,23 @@ public final class StateDigest {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
-    private final int partition;
     private long value;
     private long sampleOffset;
     private long sampleValue;
+    private long mismatchCount;
 
-    public StateDigest(int partition) {
-        this.partition = partition;
+    /** Returns the offset of the last applied digest command, or 0. */
+    public long getSampleOffset() {
+        return sampleOffset;
+    }
+
+    public long getSampleValue() {
+        return sampleValue;
+    }
+
+    /** Returns how many commands carried another sample than this replica's. Either side can be the wrong one. */
+    public long getMismatchCount() {
+        return mismatchCount;
     }
 
     public void addBytes(byte[] array, int offset, int length) {
@@ -37,9 +47,7 @@ public final class StateDigest {
         long ownerValue = command.readLong();
         // The offsets differ if another digest command was in flight when the owner proposed this one.
         if (ownerOffset == sampleOffset && ownerValue != sampleValue) {
-            throw new IllegalStateException(
-                    "replicas of partition=%d have diverged: at offset=%d the local digest is %016x and the owner's is %016x"
-                            .formatted(partition, sampleOffset, sampleValue, ownerValue));
+            mismatchCount++;
         }
         sampleOffset = offset;
         sampleValue = value;

@@ -23,7 +23,7 @@ public record PartitionComponents(
         implements AutoCloseable {
 
     public static PartitionComponents createEmpty(Schema schema, int partition, int partitionCount, long hashSeed) {
-        StateDigest digest = new StateDigest(partition);
+        StateDigest digest = new StateDigest();
         WindowInputLog inputLog = new WindowInputLog();
         PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog, digest);
         return new PartitionComponents(

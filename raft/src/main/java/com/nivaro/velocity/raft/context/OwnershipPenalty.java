@@ -12,6 +12,9 @@ public final class OwnershipPenalty {
     /** For each source, so that one which no replica reaches does not hide another which only the owner misses. */
     private static final int UNREACHABLE_SOURCE = 2;
 
+    /** Not a shortage, which two replicas can cancel: repairs need the intact replica as their owner. */
+    private static final int DAMAGE = 1 << 19;
+
     private static final int SHORTAGE = 1 << 20;
 
     /** Only followers report it, since it is no reason to give up ownership. A shortage outranks it. */
@@ -60,9 +63,8 @@ public final class OwnershipPenalty {
         isNodeCatchingUp = context.host.isNodeCatchingUp();
         currentValue = context.host.isShortOfResources() ? SHORTAGE : 0;
         currentValue |=
-                Math.min(context.host.getUnreachableSourceCount() * UNREACHABLE_SOURCE, SHORTAGE - UNREACHABLE_SOURCE);
-        // Not a shortage, which two replicas can cancel: repairs need the intact replica as their owner.
-        currentValue |= context.host.hasDamagedCheckpoint() ? UNREACHABLE_PEER : 0;
+                Math.min(context.host.getUnreachableSourceCount() * UNREACHABLE_SOURCE, DAMAGE - UNREACHABLE_SOURCE);
+        currentValue |= context.host.hasDamagedCheckpoint() ? DAMAGE : 0;
         for (int voterId : context.getConfiguration().getVoterIds()) {
             currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }

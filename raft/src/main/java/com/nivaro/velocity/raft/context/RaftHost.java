@@ -52,8 +52,13 @@ public interface RaftHost {
      */
     void fetchCheckpoint(int sourceNodeId);
 
-    /** Returns whether the stored checkpoint is damaged, until {@link #fetchCheckpoint} has replaced it. */
+    /** Returns whether the stored checkpoint is damaged or has diverged, until {@link #fetchCheckpoint} has replaced it. */
     default boolean hasDamagedCheckpoint() {
+        return false;
+    }
+
+    /** Returns whether applying more would exhaust the memory. A follower then pauses, and the owner continues. */
+    default boolean isApplyBlocked() {
         return false;
     }
 

@@ -6,15 +6,20 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import java.util.List;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The counters and histograms that all shards of a node report to. Thread-safe. */
 public final class ShardMetrics implements ShardObserver {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ShardMetrics.class);
+
     private final Function<Operation, CounterDataPoint> requests;
     private final Function<Operation, DurationHistogram> latencies;
     private final Function<ErrorCode, CounterDataPoint> errors;
     private final CounterDataPoint elections;
     private final DurationHistogram checkpoints;
     private final CounterDataPoint fetchedCheckpoints;
+    private final CounterDataPoint digestMismatches;
 
     public ShardMetrics(MetricsRegistry registry) {
         requests = registry.addCounters(
@@ -31,6 +36,8 @@ public final class ShardMetrics implements ShardObserver {
                 "velocity_checkpoint_duration_seconds", "Time from a checkpoint's cut until it is durable.");
         fetchedCheckpoints =
                 registry.addCounter("velocity_checkpoints_fetched_total", "Checkpoints copied from another node.");
+        digestMismatches = registry.addCounter(
+                "velocity_digest_mismatches_total", "Times a replica's state differed from another's.");
     }
 
     @Override
@@ -61,6 +68,12 @@ public final class ShardMetrics implements ShardObserver {
     @Override
     public void addFetchedCheckpoint() {
         fetchedCheckpoints.inc();
+    }
+
+    @Override
+    public void addDigestMismatch(int partition) {
+        LOGGER.error("the replicas of partition {} have diverged; the one in the minority will be rebuilt", partition);
+        digestMismatches.inc();
     }
 
     DurationHistogram getLatencies(Operation operation) {

@@ -58,7 +58,7 @@ public final class CheckpointTransfers {
     /** Serves one transfer in the background. */
     public void serveTransfer(ChannelStreams streams, int receiverNodeId) {
         try {
-            threads.submitTask(threads.sendPool, () -> sendCheckpoint(streams, receiverNodeId));
+            threads.sendPool.execute(() -> sendCheckpoint(streams, receiverNodeId));
         } catch (RejectedExecutionException exception) {
             streams.close();
         }

@@ -9,21 +9,44 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.server.backup.BackupServer;
-import com.nivaro.velocity.storage.file.IoErrorKind;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Gives a shard non-blocking access to the files of one replica. */
+/** Gives a shard non-blocking access to the files of one replica. No I/O error ends the node. */
 public final class ReplicaStorage implements PartitionStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
-    private static final Duration DISK_FULL_RETRY_DELAY = Duration.ofSeconds(1);
-    private static final Duration PURGE_RETRY_DELAY = Duration.ofMinutes(10);
+    private static final Duration RESTORE_RETRY_DELAY = Duration.ofSeconds(1);
+    private static final int PURGE_RETRY_FACTOR = 20;
+
+    private enum Work {
+        CHECKPOINT("write a checkpoint"),
+        RESTORE("load a copied checkpoint"),
+        LOOKUP("read stored records"),
+        PURGE("purge expired events");
+
+        final String description;
+
+        Work(String description) {
+            this.description = description;
+        }
+    }
+
+    private interface FileQuery<T> {
+        T runQuery() throws IOException;
+    }
+
+    private interface FileAction {
+        void runAction() throws IOException;
+    }
 
     private final StoredPartition stored;
     private final LogStorage log;
@@ -31,9 +54,9 @@ public final class ReplicaStorage implements PartitionStorage {
     private final CheckpointTransfers transfers;
     private final Executor shardExecutor;
     private final BackupStorage backupStorage;
-
-    /** The log time before which no purge starts; the maximum while one is queued or running. */
-    private volatile long nextPurgeTime;
+    private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
+    private volatile boolean isPurging;
+    private volatile long nextPurgeNanos = System.nanoTime();
 
     public ReplicaStorage(
             StoredPartition stored,
@@ -66,64 +89,91 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
-    public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
-        threads.submitTask(threads.lookupPool, () -> {
-            List<byte @Nullable []> values = stored.store().readRecords(keys);
+    public @Nullable String findFailure() {
+        return failuresByWork.values().stream().findFirst().orElse(null);
+    }
+
+    @Override
+    public void readRecords(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
+        threads.lookupPool.execute(() -> {
+            List<byte @Nullable []> values =
+                    tryCompute(Work.LOOKUP, () -> stored.store().readRecords(keys));
             shardExecutor.execute(() -> callback.accept(values));
         });
     }
 
     @Override
-    public void scanRecords(RecordScan scan, Runnable callback) {
-        threads.submitTask(threads.lookupPool, () -> {
-            stored.store().scanRecords(scan);
-            shardExecutor.execute(callback);
+    public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
+        threads.lookupPool.execute(() -> {
+            boolean isComplete = tryRun(Work.LOOKUP, () -> stored.store().scanRecords(scan));
+            shardExecutor.execute(() -> callback.accept(isComplete));
         });
     }
 
     @Override
-    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback) {
-        threads.submitTask(threads.checkpointPool, () -> {
-            for (int attemptCount = 0; !tryWriteCheckpoint(point, cut); attemptCount++) {
-                if (attemptCount == 0) {
-                    LOGGER.warn("the disk is full; retrying the checkpoint of partition {}", stored.partition());
-                }
-                Thread.sleep(DISK_FULL_RETRY_DELAY);
+    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
+        threads.checkpointPool.execute(() -> {
+            boolean isDurable = tryRun(Work.CHECKPOINT, () -> stored.store().writeCheckpoint(point, cut));
+            if (isDurable) {
+                startPurgeIfDue(cut.recordExpiry());
             }
-            startPurgeIfDue(cut.recordExpiry());
-            shardExecutor.execute(callback);
+            shardExecutor.execute(() -> callback.accept(isDurable));
         });
     }
 
     @Override
     public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
-        threads.submitTask(threads.fetchPool, () -> {
-            if (!transfers.fetchCheckpoint(stored, sourceNodeId, minimumIndex)) {
+        threads.fetchPool.execute(() -> {
+            if (tryFetchFiles(sourceNodeId, minimumIndex)) {
+                threads.restorePool.execute(() -> restoreFetchedCheckpoint(sourceNodeId, callback));
+            } else {
                 shardExecutor.execute(() -> callback.accept(null));
-                return;
             }
-            threads.submitTask(threads.restorePool, () -> {
-                RestoredCheckpoint restored = stored.restoreCheckpoint();
-                shardExecutor.execute(() -> callback.accept(restored));
-            });
         });
     }
 
-    /** A failed purge changes nothing, and the store records damage, which leads to a rebuild. */
+    private boolean tryFetchFiles(int sourceNodeId, long minimumIndex) {
+        try {
+            return transfers.fetchCheckpoint(stored, sourceNodeId, minimumIndex);
+        } catch (InterruptedException shutdown) {
+            Thread.currentThread().interrupt();
+            return false;
+        }
+    }
+
+    /** The files are now ahead of the replica's state, so the fetch cannot be given up. */
+    private void restoreFetchedCheckpoint(int sourceNodeId, Consumer<@Nullable RestoredCheckpoint> callback) {
+        while (!threads.isClosing()) {
+            RestoredCheckpoint restored = tryCompute(Work.RESTORE, stored::restoreCheckpoint);
+            if (restored != null) {
+                failuresByWork.clear();
+                shardExecutor.execute(() -> callback.accept(restored));
+                return;
+            }
+            LockSupport.parkNanos(RESTORE_RETRY_DELAY.toNanos());
+            if (hasDamage()) {
+                tryFetchFiles(sourceNodeId, 0);
+            }
+        }
+    }
+
+    /** A failed purge changes nothing. Its retries take a bounded share of the time, since each can fill the disk. */
     private void startPurgeIfDue(RecordExpiry expiry) {
-        if (expiry.logTime() < nextPurgeTime || !stored.store().isPurgeDue(expiry)) {
+        if (expiry.isRetentionShortened()) {
+            nextPurgeNanos = System.nanoTime();
+        }
+        if (isPurging
+                || System.nanoTime() - nextPurgeNanos < 0
+                || !stored.store().isPurgeDue(expiry)) {
             return;
         }
-        nextPurgeTime = Long.MAX_VALUE;
-        threads.submitTask(threads.purgePool, () -> {
-            try {
-                stored.store().purgeRecords(expiry);
-                nextPurgeTime = 0;
-            } catch (IOException failure) {
-                LOGGER.warn(
-                        "cannot purge the expired events of partition {}: {}", stored.partition(), failure.toString());
-                nextPurgeTime = expiry.logTime() + PURGE_RETRY_DELAY.toMillis();
+        isPurging = true;
+        threads.purgePool.execute(() -> {
+            long startNanos = System.nanoTime();
+            if (!tryRun(Work.PURGE, () -> stored.store().purgeRecords(expiry))) {
+                nextPurgeNanos = startNanos + PURGE_RETRY_FACTOR * (System.nanoTime() - startNanos);
             }
+            isPurging = false;
         });
     }
 
@@ -132,15 +182,28 @@ public final class ReplicaStorage implements PartitionStorage {
         return backupStorage;
     }
 
-    private boolean tryWriteCheckpoint(LogPoint point, CheckpointCut cut) throws IOException {
+    private boolean tryRun(Work work, FileAction action) {
+        return tryCompute(work, () -> {
+                    action.runAction();
+                    return true;
+                })
+                != null;
+    }
+
+    /** Returns null after a failure. If that is damage, the store has recorded it, which leads to a repair. */
+    private <T> @Nullable T tryCompute(Work work, FileQuery<T> query) {
         try {
-            stored.store().writeCheckpoint(point, cut);
-            return true;
-        } catch (IOException failure) {
-            if (IoErrorKind.classifyFailure(failure) != IoErrorKind.NO_SPACE) {
-                throw failure;
+            T result = query.runQuery();
+            if (!failuresByWork.isEmpty()) {
+                failuresByWork.remove(work);
             }
-            return false;
+            return result;
+        } catch (IOException failure) {
+            String message = "cannot %s: %s".formatted(work.description, failure.getMessage());
+            if (failuresByWork.put(work, message) == null && !threads.isClosing()) {
+                LOGGER.warn("partition {} {}", stored.partition(), message, failure);
+            }
+            return null;
         }
     }
 }

@@ -1,9 +1,7 @@
 package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.host.EngineOptions;
-import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
-import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 
@@ -20,11 +18,6 @@ public final class StorageThreads implements AutoCloseable {
 
     /** One node can fetch at full concurrency, and another at the usual one, without waiting. */
     private static final int SEND_THREAD_COUNT = FETCH_THREAD_COUNT + CheckpointTransfers.MAX_PACED_FETCH_COUNT;
-
-    /** Work that may throw {@link IOException}, which stops the node. */
-    interface StorageTask {
-        void runTask() throws IOException, InterruptedException;
-    }
 
     final ExecutorService lookupPool;
     final ExecutorService checkpointPool;
@@ -57,16 +50,8 @@ public final class StorageThreads implements AutoCloseable {
         purgePool = NodeThreads.createPool(NodeThreads.createLowPriorityFactory("purge"), 1, queueCapacity);
     }
 
-    void submitTask(ExecutorService pool, StorageTask task) {
-        pool.execute(() -> {
-            try {
-                task.runTask();
-            } catch (IOException | InterruptedException failure) {
-                if (!closing) {
-                    FatalErrors.haltProcess(Thread.currentThread(), failure);
-                }
-            }
-        });
+    boolean isClosing() {
+        return closing;
     }
 
     /** Abandons running work, which is as safe as a crash, and waits for the threads to end. */

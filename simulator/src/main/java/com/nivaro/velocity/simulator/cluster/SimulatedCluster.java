@@ -100,6 +100,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final ClusterObserver observer;
     private final SimulatedMetadata metadata;
     private final SimulatedSchemas schemas = new SimulatedSchemas(this);
+    private final Divergences divergences = new Divergences();
     private final Network network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
@@ -154,6 +155,10 @@ public final class SimulatedCluster implements AutoCloseable {
     /** Returns the newest map, which the nodes may not have yet. */
     public ClusterLayout getLayout() {
         return metadata.getLayout();
+    }
+
+    public Divergences getDivergences() {
+        return divergences;
     }
 
     public Network getNetwork() {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
+import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -154,6 +155,11 @@ final class SimulatedShard implements ShardHost, ClientSession {
     @Override
     public void onOwnerChanged(PartitionOwner owner) {
         cluster.getObserver().onOwnerChanged(owner);
+    }
+
+    @Override
+    public ShardObserver getObserver() {
+        return cluster.getDivergences();
     }
 
     @Override

@@ -110,8 +110,11 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
-    public void readRecords(List<byte[]> keys, Consumer<List<byte @Nullable []>> callback) {
+    public void readRecords(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
         runInBackground(random.nextInt(30) == 0 ? 30 * MILLISECOND : 100_000, () -> {
+            if (drawFailure()) {
+                return () -> callback.accept(null);
+            }
             List<byte @Nullable []> values = new ArrayList<>();
             keys.forEach(key -> values.add(files.checkpoint.records().get(ByteBuffer.wrap(key))));
             return () -> callback.accept(values);
@@ -119,20 +122,24 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
-    public void scanRecords(RecordScan scan, Runnable callback) {
+    public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
         cluster.countEvent("record_scans");
         runInBackground(5 * MILLISECOND, () -> {
             files.checkpoint.scanRecords(scan);
-            return callback;
+            boolean isComplete = !drawFailure();
+            return () -> callback.accept(isComplete);
         });
     }
 
     @Override
-    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Runnable callback) {
+    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
         runInBackground(20 * MILLISECOND + disk.getExtraSyncNanos(), () -> {
+            if (drawFailure()) {
+                return () -> callback.accept(false);
+            }
             files.checkpoint = files.checkpoint.addCut(point, cut);
             cluster.countEvent("checkpoints");
-            return callback;
+            return () -> callback.accept(true);
         });
     }
 
@@ -161,7 +168,19 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     private RestoredCheckpoint restoreState() {
-        return files.checkpoint.restoreState(partition, cluster.getLayout().getPartitionCount(), random.nextLong());
+        RestoredCheckpoint restored =
+                files.checkpoint.restoreState(partition, cluster.getLayout().getPartitionCount(), random.nextLong());
+        cluster.getDivergences()
+                .registerDigest(node.getId(), partition, restored.state().getDigest());
+        return restored;
+    }
+
+    private boolean drawFailure() {
+        boolean fails = files.hasDamagedCheckpoint && random.nextInt(4) == 0;
+        if (fails) {
+            cluster.countEvent("storage_failures");
+        }
+        return fails;
     }
 
     /** Runs {@code work}, and later the completion that it returns, so that a crash or other work can come between. */

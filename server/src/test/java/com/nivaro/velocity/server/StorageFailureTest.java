@@ -1,0 +1,102 @@
+package com.nivaro.velocity.server;
+
+import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.storage.file.Directories;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The nodes run in this JVM, so a halt ends the test. */
+final class StorageFailureTest {
+    private static final String STREAM = "transactions";
+    private static final int EVENT_COUNT = 6_000;
+
+    @TempDir
+    Path directory;
+
+    @Test
+    void repairsARecordFileWhoseDamageALookupOfTheOwnerFinds() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                appendEvents(client);
+                client.checkpoint();
+                damageRecordFiles(client.getStatus().partitions().getFirst().ownerNodeId());
+
+                appendEvents(client);
+
+                waitUntil(
+                        "the replica is rebuilt",
+                        () -> client.getStatus().nodes().stream()
+                                .anyMatch(node -> node.counters().getOrDefault("rebuilt_replica_count", 0L) == 1));
+                assertThat(client.read(STREAM, "merchant", "merchant")
+                                .aggregates()
+                                .getLong("count_5m"))
+                        .isEqualTo(EVENT_COUNT);
+            }
+        }
+    }
+
+    @Test
+    void reportsAFailingCheckpointWithItsFileAndCompletesItLater() throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                Path obstacle = directory.resolve("data-1/state/partition-0/manifest.tmp");
+                Files.createDirectories(obstacle.resolve("child"));
+                appendEvents(client);
+
+                CompletableFuture<Void> checkpoint = client.checkpointAsync();
+
+                waitUntil(
+                        "the status names the file",
+                        () -> client.getStatus().problems().stream()
+                                .anyMatch(problem ->
+                                        problem.matches(".*cannot write a checkpoint: .*partition-0/manifest.tmp.*")));
+                client.append(STREAM, createEvent(EVENT_COUNT));
+                Directories.deleteRecursively(obstacle);
+                checkpoint.join();
+                waitUntil("the cluster is healthy", () -> client.getStatus().isHealthy());
+            }
+        }
+    }
+
+    private static void appendEvents(VelocityClient client) {
+        IntStream.range(0, EVENT_COUNT)
+                .mapToObj(number -> client.appendAsync(STREAM, createEvent(number)))
+                .toList()
+                .forEach(CompletableFuture::join);
+    }
+
+    private static Event createEvent(int number) {
+        return Event.withId("event")
+                .with("card", "card-" + number)
+                .with("merchant", "merchant")
+                .with("amount", 1);
+    }
+
+    /** The first data block is cached, because it holds the checkpoint's sequence, so this changes the second. */
+    private void damageRecordFiles(int nodeId) throws IOException {
+        try (Stream<Path> paths =
+                Files.list(directory.resolve("data-" + nodeId + "/state/partition-0/store-1/records"))) {
+            for (Path path : paths.filter(file ->
+                            file.toString().endsWith(".sst") && file.toFile().length() > 20_000)
+                    .toList()) {
+                try (var content = new RandomAccessFile(path.toFile(), "rwd")) {
+                    content.seek(12_000);
+                    content.writeLong(-1);
+                }
+            }
+        }
+    }
+}
