@@ -32,7 +32,7 @@ public final class CheckpointStorage implements AutoCloseable {
     private final RocksResources rocksResources;
     private final Pacer writePacer;
     private final Pacer transferPacer;
-    private final DeferredFileDeleter trash;
+    private final DeferredFileDeleter fileDeleter;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
     private volatile long filterBudgetBytes = Long.MAX_VALUE;
     private long sampledCheckpointBytes;
@@ -46,7 +46,8 @@ public final class CheckpointStorage implements AutoCloseable {
         rocksResources = new RocksResources(options, DirectFiles.supportsDirectIo(this.directory));
         writePacer = new Pacer(options.writeBytesPerSecond());
         transferPacer = new Pacer(options.transferBytesPerSecond());
-        trash = new DeferredFileDeleter(this.directory.resolve("trash"), new Pacer(options.writeBytesPerSecond()));
+        fileDeleter =
+                new DeferredFileDeleter(this.directory.resolve("trash"), new Pacer(options.writeBytesPerSecond()));
     }
 
     /**
@@ -60,7 +61,7 @@ public final class CheckpointStorage implements AutoCloseable {
             store = openStore(partition, paths, false);
         } catch (DamagedStoreException damage) {
             LOGGER.error("Partition {} restarts empty; its files move to {}", partition, paths.getQuarantine(), damage);
-            trash.discardPath(paths.getQuarantine());
+            fileDeleter.discardPath(paths.getQuarantine());
             Directories.renameDurably(paths.root(), paths.getQuarantine());
             store = openStore(partition, paths, true);
         }
@@ -100,10 +101,10 @@ public final class CheckpointStorage implements AutoCloseable {
             store.close();
         }
         PartitionPaths paths = getPaths(partition);
-        trash.discardPath(paths.getQuarantine());
+        fileDeleter.discardPath(paths.getQuarantine());
         if (Files.exists(paths.root())) {
             Directories.renameDurably(paths.root(), paths.getQuarantine());
-            trash.discardPath(paths.getQuarantine());
+            fileDeleter.discardPath(paths.getQuarantine());
         }
     }
 
@@ -124,7 +125,7 @@ public final class CheckpointStorage implements AutoCloseable {
     @Override
     public void close() {
         stores.values().forEach(PartitionStore::close);
-        trash.close();
+        fileDeleter.close();
         rocksResources.close();
     }
 
@@ -147,7 +148,7 @@ public final class CheckpointStorage implements AutoCloseable {
                     rocksResources.getOptions(),
                     writePacer,
                     transferPacer,
-                    trash,
+                    fileDeleter,
                     () -> filterBudgetBytes / Math.max(1, stores.size()),
                     wasDamaged);
         } catch (IOException failure) {

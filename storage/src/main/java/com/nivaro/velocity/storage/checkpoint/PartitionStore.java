@@ -41,7 +41,7 @@ public final class PartitionStore implements AutoCloseable {
     private final Options rocksOptions;
     private final Pacer writePacer;
     private final Pacer transferPacer;
-    private final DeferredFileDeleter trash;
+    private final DeferredFileDeleter fileDeleter;
     private final LongSupplier filterLimitBytes;
     private final boolean wasDamaged;
     private final CheckpointSender sender;
@@ -74,7 +74,7 @@ public final class PartitionStore implements AutoCloseable {
             Options rocksOptions,
             Pacer writePacer,
             Pacer transferPacer,
-            DeferredFileDeleter trash,
+            DeferredFileDeleter fileDeleter,
             LongSupplier filterLimitBytes,
             boolean wasDamaged)
             throws IOException {
@@ -82,7 +82,7 @@ public final class PartitionStore implements AutoCloseable {
         this.rocksOptions = rocksOptions;
         this.writePacer = writePacer;
         this.transferPacer = transferPacer;
-        this.trash = trash;
+        this.fileDeleter = fileDeleter;
         this.filterLimitBytes = filterLimitBytes;
         this.wasDamaged = wasDamaged;
         if (Files.exists(paths.getDamageMarker())) {
@@ -92,10 +92,10 @@ public final class PartitionStore implements AutoCloseable {
         // A killed process may have renamed the manifest without syncing the directory.
         Directories.syncPath(paths.root());
         paths.deleteObsoleteFiles(manifest);
-        sender = new CheckpointSender(trash::discardPath);
+        sender = new CheckpointSender(fileDeleter::discardPath);
         receiver = new CheckpointReceiver(paths.getIncoming());
         store = StoreDirectory.openDirectory(
-                paths.getStore(manifest), manifest, rocksOptions, writePacer, trash, filterLimitBytes);
+                paths.getStore(manifest), manifest, rocksOptions, writePacer, fileDeleter, filterLimitBytes);
     }
 
     /** Returns whether opening found damage and reset the partition to empty. */
@@ -218,7 +218,7 @@ public final class PartitionStore implements AutoCloseable {
             throw new IOException("the copy in %s is damaged".formatted(directory), damage);
         } finally {
             endPurge();
-            trash.discardPath(directory);
+            fileDeleter.discardPath(directory);
         }
     }
 
@@ -334,7 +334,7 @@ public final class PartitionStore implements AutoCloseable {
 
     /** The directory of a snapshot holds the last links to the files that were replaced since it was created. */
     public void discardSnapshot(Path directory) throws IOException {
-        trash.discardPath(directory);
+        fileDeleter.discardPath(directory);
     }
 
     /** Does not use {@link #callWithLock}, because damage in the received files is not damage of this store. */
@@ -379,7 +379,7 @@ public final class PartitionStore implements AutoCloseable {
                 Manifest previous = manifest;
                 // Verifying the copy would hold up checkpoints for as long as it takes to read it.
                 replaceStore(openAndCommit(started.completeStore(previous, paths), false));
-                trash.discardPath(paths.getStore(previous));
+                fileDeleter.discardPath(paths.getStore(previous));
             }
         } finally {
             updateLock.unlock();
@@ -390,7 +390,7 @@ public final class PartitionStore implements AutoCloseable {
         StoreDirectory opened = null;
         try {
             opened = StoreDirectory.openDirectory(
-                    paths.getStore(next), next, rocksOptions, writePacer, trash, filterLimitBytes);
+                    paths.getStore(next), next, rocksOptions, writePacer, fileDeleter, filterLimitBytes);
             if (verifiesRecords) {
                 opened.getDatabase().verifyChecksums();
             }
@@ -401,7 +401,7 @@ public final class PartitionStore implements AutoCloseable {
                 opened.close();
             }
             restoreManifest();
-            trash.discardPath(paths.getStore(next));
+            fileDeleter.discardPath(paths.getStore(next));
             throw failure;
         }
     }
@@ -409,8 +409,8 @@ public final class PartitionStore implements AutoCloseable {
     /** The transfer has succeeded by now, so a failure must not be reported as its failure. */
     private void deleteReplacedFiles(Manifest previous) {
         try {
-            trash.discardPath(paths.getStore(previous));
-            trash.discardPath(paths.getQuarantine());
+            fileDeleter.discardPath(paths.getStore(previous));
+            fileDeleter.discardPath(paths.getQuarantine());
             Files.deleteIfExists(paths.getDamageMarker());
         } catch (IOException failure) {
             LOGGER.warn("Cannot delete the replaced files of {}", paths.root(), failure);

@@ -27,15 +27,19 @@ import org.rocksdb.Options;
 final class StoreDirectory implements AutoCloseable {
     private final Path path;
     private final Pacer pacer;
-    private final DeferredFileDeleter trash;
+    private final DeferredFileDeleter fileDeleter;
     private final RecordDatabase database;
     private final KeyFilter keyFilter;
 
     private StoreDirectory(
-            Path path, Pacer pacer, DeferredFileDeleter trash, RecordDatabase database, LongSupplier filterLimitBytes) {
+            Path path,
+            Pacer pacer,
+            DeferredFileDeleter fileDeleter,
+            RecordDatabase database,
+            LongSupplier filterLimitBytes) {
         this.path = path;
         this.pacer = pacer;
-        this.trash = trash;
+        this.fileDeleter = fileDeleter;
         this.database = database;
         keyFilter = new KeyFilter(path, pacer, filterLimitBytes);
     }
@@ -46,7 +50,7 @@ final class StoreDirectory implements AutoCloseable {
             Manifest manifest,
             Options options,
             Pacer pacer,
-            DeferredFileDeleter trash,
+            DeferredFileDeleter fileDeleter,
             LongSupplier filterLimitBytes)
             throws IOException {
         if (manifest.checkpoint() == null) {
@@ -59,7 +63,7 @@ final class StoreDirectory implements AutoCloseable {
         var store = new StoreDirectory(
                 path,
                 pacer,
-                trash,
+                fileDeleter,
                 RecordDatabase.openDatabase(databasePath, options, manifest.recordSequence() == 0),
                 filterLimitBytes);
         try {
@@ -148,7 +152,7 @@ final class StoreDirectory implements AutoCloseable {
         retainedNames.add(RecordDatabase.DIRECTORY_NAME);
         for (Path child : Directories.listChildren(path)) {
             if (!retainedNames.contains(child.getFileName().toString())) {
-                trash.discardPath(child);
+                fileDeleter.discardPath(child);
             }
         }
     }

@@ -25,8 +25,8 @@ class DeferredFileDeleterTest {
         Path file = createStoreFile();
         try (var content = new RandomAccessFile(file.toFile(), "r")) {
             // At one byte per second, only the first step is due.
-            try (var trash = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(1))) {
-                trash.discardPath(directory.resolve("store"));
+            try (var fileDeleter = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(1))) {
+                fileDeleter.discardPath(directory.resolve("store"));
                 assertThat(directory.resolve("store")).doesNotExist();
                 while (content.length() == FILE_BYTES) {
                     Thread.sleep(1);
@@ -49,9 +49,9 @@ class DeferredFileDeleterTest {
         Path unrelated = Files.copy(file, directory.resolve("unrelated.sst"));
         Files.createSymbolicLink(file.resolveSibling("symbolic.sst"), unrelated);
 
-        try (var trash = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(Long.MAX_VALUE))) {
-            trash.discardPath(directory.resolve("absent"));
-            trash.discardPath(directory.resolve("store"));
+        try (var fileDeleter = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(Long.MAX_VALUE))) {
+            fileDeleter.discardPath(directory.resolve("absent"));
+            fileDeleter.discardPath(directory.resolve("store"));
             waitUntilTrashIsEmpty();
         }
 
