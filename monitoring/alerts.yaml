@@ -121,7 +121,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: "Planned moves wait for a dead node or for disk space."
+          summary: "Planned moves wait for a dead node, disk space or memory."
       - alert: VelocityBackupOverdue
         expr: velocity_backup_age_seconds > (velocity_backup_max_age_seconds > 0)
         labels: {severity: warning}

@@ -22,7 +22,7 @@ public final class MoveProblems {
                     .formatted(counters.get(DEAD_NODE_ID)));
         }
         if (counters.containsKey(FULL_NODE_ID)) {
-            problems.add(("moves wait for disk space on node %s; enlarge its disk, add a node to its zone, or run"
+            problems.add(("moves wait for disk space or memory on node %s; enlarge it, add a node to its zone, or run"
                             + " `velocity rebalance` to plan again or `velocity rebalance --cancel`")
                     .formatted(counters.get(FULL_NODE_ID)));
         }

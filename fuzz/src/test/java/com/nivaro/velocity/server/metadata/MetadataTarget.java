@@ -33,7 +33,8 @@ public final class MetadataTarget implements FuzzTarget {
                             List.of(new ReplicaReport(0, 4, 1000)),
                             new FeatureRange(1, 2),
                             FeatureLevels.FIRST,
-                            new DiskReport(9000, 100, 200, 300, Map.of(0, 500L)))
+                            new DiskReport(9000, 100, 200, 300, Map.of(0, 500L)),
+                            new MemoryReport(400, 8000))
                     .write(steps.writeByte(nodeId));
         }
         new MetadataCommand.FinalizeUpgrade(2).write(steps.writeByte(NodeAddress.NO_NODE));

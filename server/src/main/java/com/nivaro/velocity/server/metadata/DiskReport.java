@@ -21,7 +21,7 @@ public record DiskReport(
         long logGrowthBytes,
         Map<Integer, Long> bytesByPartition) {
     /** Keeps the sum over all partitions within a {@code long}. */
-    private static final long MAX_BYTES = 1L << 50;
+    static final long MAX_BYTES = 1L << 50;
 
     /** Stands for a node that has not reported yet. */
     public static final DiskReport UNLIMITED = new DiskReport(MAX_BYTES, 0, 0, 0, Map.of());
@@ -49,10 +49,10 @@ public record DiskReport(
     }
 
     /** Some network file systems report an exabyte of free space, so a large size is capped. */
-    private static long readSize(ByteReader reader) {
+    static long readSize(ByteReader reader) {
         long byteCount = reader.readVarLong();
         if (byteCount < 0) {
-            throw new MalformedDataException("byteCount=%s of a disk report is negative".formatted(byteCount));
+            throw new MalformedDataException("byteCount=%s of a node's report is negative".formatted(byteCount));
         }
         return Math.min(byteCount, MAX_BYTES);
     }

@@ -61,7 +61,7 @@ final class MetadataCommands {
     /** A dead node is drained as far as its replicas fit, and so is a target, which thus cancels its moves. */
     private static void requireSpace(
             ClusterLayout layout, List<PlannedMove> plan, List<Integer> drainedNodeIds, Observations observations) {
-        DiskSpace space = new DiskSpace(layout, observations);
+        NodeSpace space = new NodeSpace(layout, observations);
         for (PlannedMove move : plan) {
             int partition = move.partition();
             int zoneIndex = layout.getZoneIndex(move.nodeId());
@@ -72,18 +72,12 @@ final class MetadataCommands {
             if (drainedNodeIds.contains(sourceId)
                     && observations.isLive(sourceId)
                     && !space.hasSpace(partition, sourceId, move.nodeId())) {
-                throw createRefusal(
-                        ("the replicas of node %s do not fit on the other nodes of zone %s: node %s has room for %s MiB more, "
-                                        + "besides its reserves and its log; enlarge its disk, or add a node to that zone first")
-                                .formatted(
-                                        sourceId,
-                                        layout.getZones().get(zoneIndex),
-                                        move.nodeId(),
-                                        Math.max(
-                                                        0,
-                                                        new DiskSpace(layout, observations)
-                                                                .getSpareBytes(move.nodeId(), false))
-                                                >> 20));
+                throw createRefusal(("the replicas of node %s do not fit on the other nodes of zone %s: %s; "
+                                + "enlarge its disk or its memory_budget, or add a node to that zone first")
+                        .formatted(
+                                sourceId,
+                                layout.getZones().get(zoneIndex),
+                                new NodeSpace(layout, observations).describeSpace(move.nodeId())));
             }
             space.addReplica(partition, move.nodeId());
         }

@@ -37,6 +37,8 @@ public interface MetadataHost {
 
     DiskReport getDiskReport();
 
+    MemoryReport getMemoryReport();
+
     /** Returns the nodes in this node's configuration file. */
     List<NodeAddress> getConfiguredNodes();
 

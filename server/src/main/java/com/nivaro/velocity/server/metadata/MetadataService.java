@@ -148,7 +148,8 @@ public final class MetadataService {
                 reports,
                 host.getSupportedLevels(),
                 durableSnapshot.state().featureLevels(),
-                host.getDiskReport());
+                host.getDiskReport(),
+                host.getMemoryReport());
     }
 
     private void sendReport(int toNodeId, NodeReport report) {

@@ -26,7 +26,7 @@ final class MoveScheduler {
 
     private final MetadataState state;
     private final Observations observations;
-    private final DiskSpace space;
+    private final NodeSpace space;
     private final List<PlannedMove> plan;
     private final Map<Integer, Integer> moveCountByNode = new HashMap<>();
     private final BlockedMoves blockedMoves = new BlockedMoves();
@@ -38,7 +38,7 @@ final class MoveScheduler {
         this.observations = observations;
         layout = state.layout();
         plan = new ArrayList<>(state.plan());
-        space = new DiskSpace(layout, observations);
+        space = new NodeSpace(layout, observations);
         for (int partition : listMovingPartitions()) {
             if (observations.isMoveComplete(layout, partition)) {
                 layout = layout.withCompletedMove(partition);

@@ -19,7 +19,8 @@ record NodeReport(
         List<ReplicaReport> replicas,
         FeatureRange supportedLevels,
         FeatureLevels storedLevels,
-        DiskReport disk) {
+        DiskReport disk,
+        MemoryReport memory) {
     static NodeReport read(ByteReader reader) {
         int shardCount = reader.readVarInt();
         if (shardCount < 1 || shardCount > Limits.MAX_PARTITION_COUNT) {
@@ -31,7 +32,8 @@ record NodeReport(
                 reader.readList(ReplicaReport::read),
                 FeatureRange.read(reader),
                 FeatureLevels.read(reader),
-                DiskReport.read(reader));
+                DiskReport.read(reader),
+                MemoryReport.read(reader));
     }
 
     void write(ByteWriter writer) {
@@ -39,5 +41,6 @@ record NodeReport(
         supportedLevels.write(writer);
         storedLevels.write(writer);
         disk.write(writer);
+        memory.write(writer);
     }
 }

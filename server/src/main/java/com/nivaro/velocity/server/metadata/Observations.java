@@ -10,7 +10,7 @@ import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
-/** What the nodes have reported: liveness, load, disk space and completed moves. It is not replicated. */
+/** What the nodes have reported: liveness, load, free space and completed moves. It is not replicated. */
 final class Observations {
     private static final long LIVENESS_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
     private static final long DEATH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
@@ -85,6 +85,11 @@ final class Observations {
     DiskReport getDiskReport(int nodeId) {
         NodeSample sample = samples.get(nodeId);
         return sample == null ? DiskReport.UNLIMITED : sample.report().disk();
+    }
+
+    MemoryReport getMemoryReport(int nodeId) {
+        NodeSample sample = samples.get(nodeId);
+        return sample == null ? MemoryReport.UNLIMITED : sample.report().memory();
     }
 
     /** Returns the addresses in this node's configuration file. */

@@ -37,7 +37,7 @@ final class PlacementPlanner {
 
     private final ClusterLayout layout;
     private final Observations observations;
-    private final DiskSpace space;
+    private final NodeSpace space;
     private final int[] weights;
     private final Map<Integer, PlannedNode> nodes = new TreeMap<>();
     /** By partition, then by zone. */
@@ -49,7 +49,7 @@ final class PlacementPlanner {
     private PlacementPlanner(ClusterLayout layout, Observations observations) {
         this.layout = layout;
         this.observations = observations;
-        space = new DiskSpace(layout, observations);
+        space = new NodeSpace(layout, observations);
         weights = computeWeights(layout, observations);
         // A node that has not started yet probably resembles the others.
         int defaultShardCount = layout.getNodes().stream()

@@ -156,7 +156,7 @@ public final class NodeMetrics {
                 context.view().getState().plan().size());
         builder.addGauge(
                 "velocity_moves_blocked",
-                "Planned moves that wait for a dead node or for disk space; 0 except on the metadata leader.",
+                "Planned moves that wait for a dead node, disk space or memory; 0 except on the metadata leader.",
                 readCounters().applyAsLong(MoveProblems.BLOCKED_COUNT));
     }
 

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.shard;
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
 import com.nivaro.velocity.client.admin.MoveProblems;
+import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
@@ -16,6 +17,7 @@ import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.server.metadata.DiskReport;
+import com.nivaro.velocity.server.metadata.MemoryReport;
 import com.nivaro.velocity.server.metadata.MetadataHost;
 import com.nivaro.velocity.server.metadata.MetadataService;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
@@ -230,6 +232,12 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     @Override
     public FeatureRange getSupportedLevels() {
         return context.config().environment().supportedLevels();
+    }
+
+    @Override
+    public MemoryReport getMemoryReport() {
+        return new MemoryReport(
+                NativeMemory.getAllocatedBytes(), context.config().memoryBudgetBytes());
     }
 
     @Override

@@ -46,6 +46,7 @@ class PlacementTest {
     private MetadataState state =
             MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), PARTITION_COUNT, createNodes(1, 3)), "");
     private long nowNanos;
+    private long memoryBudgetBytes = 1L << 40;
     /** A live node to which no move completes. */
     private int stalledNodeId;
 
@@ -120,8 +121,20 @@ class PlacementTest {
         setCapacity(1, 47);
         sendReports();
 
-        assertRefused(List.of(), List.of(4), "node 1 has room for 2300 MiB more");
+        assertRefused(List.of(), List.of(4), "node 1 can take 2300 MiB on disk");
         setCapacity(1, 48);
+        assertThat(rebalance(List.of(), List.of(4))).isEqualTo(24);
+    }
+
+    @Test
+    void refusesADrainBeyondTheMemoryBudgetUnlessTheNodeIsDead() {
+        rebalance(createNodes(4, 4), List.of());
+        memoryBudgetBytes = 47 * PARTITION_BYTES;
+        sendReports();
+
+        assertRefused(List.of(), List.of(4), "2300 MiB in memory");
+        deadNodeIds.add(4);
+        runRounds(10);
         assertThat(rebalance(List.of(), List.of(4))).isEqualTo(24);
     }
 
@@ -265,6 +278,10 @@ class PlacementTest {
         capacityBytesByNode.put(nodeId, replicaCount * PARTITION_BYTES + 2 * RESERVE_BYTES);
     }
 
+    private MemoryReport measureMemory(int nodeId) {
+        return new MemoryReport(measureDisk(nodeId).bytesByPartition().size() * PARTITION_BYTES, memoryBudgetBytes);
+    }
+
     /** A replica takes its space when its move is complete. */
     private DiskReport measureDisk(int nodeId) {
         Map<Integer, Long> bytesByPartition = state.layout().getPartitions(nodeId, 0, 1).stream()
@@ -305,7 +322,8 @@ class PlacementTest {
                                 reports,
                                 FeatureRange.CURRENT_BUILD,
                                 FeatureLevels.FIRST,
-                                measureDisk(node.id())));
+                                measureDisk(node.id()),
+                                measureMemory(node.id())));
             }
         }
     }

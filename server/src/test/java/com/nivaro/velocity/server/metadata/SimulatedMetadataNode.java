@@ -131,6 +131,11 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     }
 
     @Override
+    public MemoryReport getMemoryReport() {
+        return MemoryReport.UNLIMITED;
+    }
+
+    @Override
     public DiskReport getDiskReport() {
         return DiskReport.UNLIMITED;
     }

@@ -34,7 +34,9 @@ public final class PlacementDriver {
             reports.add(new ReplicaReport(METADATA_PARTITION, layout.getTargetVersion(METADATA_PARTITION), 0));
         }
         observations.addReport(
-                nodeId, new NodeReport(1, reports, FeatureRange.CURRENT_BUILD, FeatureLevels.FIRST, disk));
+                nodeId,
+                new NodeReport(
+                        1, reports, FeatureRange.CURRENT_BUILD, FeatureLevels.FIRST, disk, MemoryReport.UNLIMITED));
     }
 
     public void advanceMoves(long nowNanos) {
