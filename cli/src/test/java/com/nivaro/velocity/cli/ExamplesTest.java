@@ -47,7 +47,7 @@ class ExamplesTest {
 
     @Test
     void fraudScorerFlagsCardBurstAndCardTestingButNotRetries() {
-        FraudScorer scorer = new FraudScorer(client);
+        FraudScorer scorer = new FraudScorer(client, Duration.ofSeconds(60));
         for (int index = 0; index < 10; index++) {
             assertThat(scorer.scoreAuthorization("a" + index % 5, "burst", "store", 40_000))
                     .isEmpty();
