@@ -31,6 +31,7 @@ tests:
       - {series: 'velocity_checkpoint_duration_seconds_count{instance="n1"}', values: 0+1x40 40+0x70}
       - {series: 'velocity_damaged_replicas{instance="n1"}', values: 0x40 0x70}
       - {series: 'velocity_rebuilt_replicas_total{instance="n1"}', values: 0x100 1x10}
+      - {series: 'velocity_digest_mismatches_total{instance="n1"}', values: 0x100 1x10}
       - {series: 'velocity_moves_running{instance="n1"}', values: 1x40 1x70}
       - {series: 'velocity_moves_blocked{instance="n1"}', values: 0x40 1x70}
       - {series: 'velocity_layout_version{instance="n1"}', values: 0+1x40 40+0x70}
@@ -63,6 +64,7 @@ tests:
           - {labels: '{alertname="VelocityDiskAlmostFull"}', value: 1}
           - {labels: '{alertname="VelocityCheckpointsStalled"}', value: 1}
           - {labels: '{alertname="VelocityReplicaDamaged"}', value: 1}
+          - {labels: '{alertname="VelocityReplicasDiverged"}', value: 1}
           - {labels: '{alertname="VelocityMoveStalled"}', value: 1}
           - {labels: '{alertname="VelocityMoveBlocked"}', value: 1}
           - {labels: '{alertname="VelocityBackupOverdue"}', value: 1}

@@ -109,7 +109,12 @@ groups:
         expr: velocity_damaged_replicas > 0 or increase(velocity_rebuilt_replicas_total[1h]) > 0
         labels: {severity: warning}
         annotations:
-          summary: "The scrub has found damaged files on {{ $labels.instance }}."
+          summary: "Damaged files were found on {{ $labels.instance }}."
+      - alert: VelocityReplicasDiverged
+        expr: increase(velocity_digest_mismatches_total[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The state of a replica on {{ $labels.instance }} has differed from another's."
       - alert: VelocityMoveStalled
         expr: velocity_moves_running > 0 and changes(velocity_layout_version[30m]) == 0
         for: 30m

@@ -154,6 +154,13 @@ final class MetadataBootstrap {
             return false;
         }
         MetadataState newest = Collections.max(states, Comparator.comparingLong(MetadataState::version));
+        if (newest.layout().findNode(config.nodeId()) == null) {
+            // A member whose configuration lists this node answers before `velocity node add` has run.
+            emptyNode.recordExistingCluster();
+            logReasons(List.of(
+                    "node %s is not in the cluster; add it with `velocity node add`".formatted(config.nodeId())));
+            return false;
+        }
         requireMembership(newest);
         requireSupportedLevels(newest);
         emptyNode.adoptState(newest);

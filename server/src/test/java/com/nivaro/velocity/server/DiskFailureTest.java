@@ -11,6 +11,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -71,6 +72,13 @@ public final class DiskFailureTest {
                                 refusal -> assertThat(refusal.getCode()).isEqualTo(ErrorCode.OVERLOADED));
                 assertThat(client.read(STREAM, "card", "card").aggregates().getLong("count_5m"))
                         .isEqualTo(1);
+
+                assertThat(client.getSchemaProgress()).hasSize(6);
+                long version = client.submitMetadataCommand(new MetadataCommand.Rebalance(List.of(), List.of()), false)
+                        .version();
+                waitUntil(
+                        "the nodes have stored the metadata",
+                        () -> client.getMetadata().version() >= version);
 
                 Files.delete(ballastFile);
                 assertThat(appendEvent(client, 2, AppendOptions.DEFAULTS)).isEqualTo(2);

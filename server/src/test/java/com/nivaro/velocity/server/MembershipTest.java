@@ -81,6 +81,15 @@ class MembershipTest {
     @Test
     void joiningNodeWaitsUntilItIsAddedAndRecoversALostMap() throws Exception {
         NodeAddress node = cluster.configureJoiningNode(4);
+        // A member whose configuration lists the node gives it a map that lacks it.
+        cluster.stopNode(2);
+        Files.writeString(
+                cluster.getConfigFile(2),
+                Files.readString(cluster.getConfigFile(2))
+                        .replace(
+                                "nodes:\n",
+                                "nodes:\n  - {id: 4, zone: a, address: \"127.0.0.1:%s\"}\n".formatted(node.port())));
+        cluster.startAllNodes();
         CompletableFuture<Void> start = CompletableFuture.runAsync(() -> {
             try {
                 cluster.startNode(4);

@@ -77,6 +77,7 @@ final class ResourceShortageTest {
                 });
                 assertThat(client.read(STREAM, "card", "absent").aggregates().getLong("w0"))
                         .isZero();
+                assertThat(client.getSchemaProgress()).hasSize(6);
 
                 assertThat(client.append(STREAM, Event.withId("e").with("card", "last"))
                                 .aggregates()

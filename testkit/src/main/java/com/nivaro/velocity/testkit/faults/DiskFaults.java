@@ -100,7 +100,6 @@ final class DiskFaults {
                 .map(block -> block * BLOCK_BITS + target.random().nextLong(blockBits))
                 .toArray();
         flipBits(channel, bitIndexes);
-        supervisor.setDamagedNode(target.getNodeId());
         supervisor.startNode(target.getNodeId());
         target.probe().waitUntilRecovered();
         if (Files.exists(file)) {

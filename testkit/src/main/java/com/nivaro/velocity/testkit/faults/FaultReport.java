@@ -17,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  * @param countByFault the faults that ran, without the missed ones
  * @param countByOperation the operations that were still running when their fault began
  * @param transferCount checkpoints that a replica received from a peer and installed
- * @param damageHaltCount how often a node halted on injected damage and was restarted
  * @param load null if the failure came before the final audit
  */
 public record FaultReport(
@@ -27,7 +26,6 @@ public record FaultReport(
         Map<String, Long> countByFault,
         Map<String, Long> countByOperation,
         long transferCount,
-        int damageHaltCount,
         long peakDiskBytes,
         List<Fault> faults,
         @Nullable LoadReport load) {
@@ -94,8 +92,7 @@ public record FaultReport(
         countByFault.forEach((name, count) -> text.append("  %-22s %4d\n".formatted(name, count)));
         text.append(countByOperation.isEmpty() ? "" : "Operations that overlapped with a fault\n");
         countByOperation.forEach((name, count) -> text.append("  %-22s %4s\n".formatted(name, count)));
-        text.append("%d checkpoint transfers, %d halts on damage, at most %d MiB on disk\n"
-                .formatted(transferCount, damageHaltCount, peakDiskBytes >> 20));
+        text.append("%d checkpoint transfers, at most %d MiB on disk\n".formatted(transferCount, peakDiskBytes >> 20));
         if (failure != null) {
             text.append("Failure: ").append(failure).append('\n');
         }

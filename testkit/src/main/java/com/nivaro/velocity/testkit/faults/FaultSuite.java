@@ -280,7 +280,6 @@ public final class FaultSuite {
                 countByFault,
                 countByOperation,
                 supervisor.getTransferCount(),
-                supervisor.getDamageHaltCount(),
                 probe.getPeakDiskBytes(),
                 List.copyOf(faults),
                 load);

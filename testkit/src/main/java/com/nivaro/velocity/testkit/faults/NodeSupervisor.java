@@ -2,7 +2,6 @@ package com.nivaro.velocity.testkit.faults;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
@@ -18,13 +17,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 
-/**
- * Stops and starts nodes, and watches them while it waits. It restarts a node that halts on injected damage, and throws
- * {@link IllegalStateException} for any other exit. Not thread-safe.
- */
+/** Stops and starts nodes, and watches them while it waits. Any other exit throws {@link IllegalStateException}. Not thread-safe. */
 final class NodeSupervisor {
     private static final String HALT_MESSAGE = "halting the node";
-    private static final String DAMAGE_MESSAGE = "DamagedStoreException";
     private static final String STOP_MESSAGE = "has stopped";
     private static final String TRANSFER_MESSAGE = "received a checkpoint";
 
@@ -34,8 +29,6 @@ final class NodeSupervisor {
     private final Map<Integer, LocalNode> runningNodes = new TreeMap<>();
 
     private final Map<Integer, Long> logOffsetsByNodeId = new HashMap<>();
-    private int damagedNodeId = NodeAddress.NO_NODE;
-    private int damageHaltCount;
 
     NodeSupervisor(LocalCluster cluster) {
         this.cluster = cluster;
@@ -44,15 +37,6 @@ final class NodeSupervisor {
 
     LocalCluster getCluster() {
         return cluster;
-    }
-
-    /** Permits one halt on damage, of {@code nodeId} only. */
-    void setDamagedNode(int nodeId) {
-        damagedNodeId = nodeId;
-    }
-
-    int getDamageHaltCount() {
-        return damageHaltCount;
     }
 
     /** Returns how many checkpoints the nodes have received and installed. */
@@ -92,7 +76,8 @@ final class NodeSupervisor {
         checkNodes();
         cluster.stopNode(nodeId);
         LocalNode node = cluster.getNode(nodeId);
-        if (!recordExit(node) && !readProcessLog(node).contains(STOP_MESSAGE)) {
+        recordExit(node);
+        if (!readProcessLog(node).contains(STOP_MESSAGE)) {
             throw createFailure(node, "did not stop cleanly on SIGTERM");
         }
     }
@@ -118,28 +103,18 @@ final class NodeSupervisor {
     private void checkNodes() {
         for (LocalNode node : List.copyOf(runningNodes.values())) {
             if (!node.getProcess().isRunning()) {
-                if (!recordExit(node)) {
-                    throw createFailure(node, "exited");
-                }
-                startNode(node.id());
+                recordExit(node);
+                throw createFailure(node, "exited");
             }
         }
     }
 
-    /** Returns whether the node halted on injected damage. Throws if it halted for another reason. */
-    private boolean recordExit(LocalNode node) {
+    /** Throws if the node halted. */
+    private void recordExit(LocalNode node) {
         runningNodes.remove(node.id());
-        String log = readProcessLog(node);
-        int haltIndex = log.indexOf(HALT_MESSAGE);
-        if (haltIndex < 0) {
-            return false;
-        }
-        if (node.id() != damagedNodeId || log.indexOf(DAMAGE_MESSAGE, haltIndex) < 0) {
+        if (readProcessLog(node).contains(HALT_MESSAGE)) {
             throw createFailure(node, "halted");
         }
-        damagedNodeId = NodeAddress.NO_NODE;
-        damageHaltCount++;
-        return true;
     }
 
     private IllegalStateException createFailure(LocalNode node, String failure) {
