@@ -66,7 +66,7 @@ class ArchitectureTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"cli", "client", "engine", "processor", "protocol", "server", "storage", "testkit"})
+    @ValueSource(strings = {"cli", "client", "engine", "processor", "protocol", "raft", "server", "storage", "testkit"})
     void packagesHaveNoCycles(String module) {
         // Each package is a slice of its own, the module's root package included.
         slices().matching(ROOT + ".(**)")

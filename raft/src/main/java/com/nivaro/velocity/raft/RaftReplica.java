@@ -4,6 +4,7 @@ import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.raft.context.FreshnessRounds;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.context.ReplicaContext;
@@ -53,7 +54,7 @@ public final class RaftReplica {
     public static final int PAYLOAD_HEADER_BYTES = 1;
 
     /** The value of {@link #getFreshInstantNanos} before any round is confirmed. */
-    public static final long NEVER = Long.MIN_VALUE;
+    public static final long NEVER = FreshnessRounds.NEVER;
 
     private final ReplicaContext context;
     private final RaftLog log;

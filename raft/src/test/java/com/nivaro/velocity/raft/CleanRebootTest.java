@@ -5,6 +5,7 @@ import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -122,7 +123,7 @@ class CleanRebootTest {
         rebooted.isPeerReachable = _ -> true;
         rebooted.isRunning = false;
 
-        byte[] finalPayload = new Configuration(1, targetVoters, List.of()).encodePayload();
+        byte[] finalPayload = ConfigurationEntries.encodePayload(new Configuration(1, targetVoters, List.of()));
         moving.isMessageLost = (nodeId, message) -> nodeId == 1
                 && message instanceof Message.Append append
                 && append.batch().entries().stream().anyMatch(entry -> Arrays.equals(entry.payload(), finalPayload));

@@ -102,6 +102,15 @@ public final class ByteReader {
         return first < 0x80 ? first : readContinuationBytes(first & 0x7F);
     }
 
+    /** Reads an unsigned LEB128 integer of at most 62 bits, which leaves room for arithmetic without overflow. */
+    public long readCounter() {
+        long value = readVarLong();
+        if (value >>> 62 != 0) {
+            throw new MalformedDataException("value=%s exceeds 62 bits".formatted(Long.toUnsignedString(value)));
+        }
+        return value;
+    }
+
     /** Reads an unsigned LEB128 integer of at most {@link Integer#MAX_VALUE}. */
     public int readVarInt() {
         long value = readVarLong();

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.raft.context;
 
-import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 
 /**
@@ -8,6 +7,9 @@ import java.util.ArrayDeque;
  * confirmed when everything that any replica can have committed at its start has been applied here.
  */
 public final class FreshnessRounds {
+    /** The fresh instant before any round is confirmed. */
+    public static final long NEVER = Long.MIN_VALUE;
+
     /** Rounds whose start is remembered. The proof of an older round is ignored. */
     private static final int HISTORY_SIZE = 1024;
 
@@ -24,7 +26,7 @@ public final class FreshnessRounds {
     private long startedRound;
     private long provenRound;
     private long confirmedRound;
-    private long freshInstantNanos = RaftReplica.NEVER;
+    private long freshInstantNanos = NEVER;
     private long earliestStartNanos;
     private long backgroundStartNanos;
 

@@ -1,7 +1,5 @@
 package com.nivaro.velocity.raft.context;
 
-import com.nivaro.velocity.raft.role.FollowerProgress;
-
 /**
  * How badly a replica's node would serve as the owner; 0 is best. A node that cannot reach a voter probably cannot reach
  * the clients of that zone either, and one that is short of disk or memory refuses all writes.
@@ -39,15 +37,13 @@ public final class OwnershipPenalty {
     }
 
     /**
-     * Returns whether {@code candidate} should take over. A shortage counts only while no follower has one too: writes
-     * would go on to exhaust a majority of the replicas.
+     * Returns whether a follower with {@code candidateValue} should take over. A shortage counts only while no follower
+     * has one too: writes would go on to exhaust a majority of the replicas.
+     *
+     * @param followerBits the bitwise OR of all followers' values
      */
-    public boolean isOutrankedBy(FollowerProgress candidate, FollowerProgress[] followers) {
-        int ownValue = currentValue;
-        for (FollowerProgress follower : followers) {
-            ownValue &= ~(follower.getPenalty() & SHORTAGE);
-        }
-        return candidate.getPenalty() < ownValue;
+    public boolean isOutrankedBy(int candidateValue, int followerBits) {
+        return candidateValue < (currentValue & ~(followerBits & SHORTAGE));
     }
 
     /** Returns what a follower tells the owner: the highest recent value. */

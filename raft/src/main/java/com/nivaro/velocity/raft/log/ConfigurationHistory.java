@@ -44,7 +44,7 @@ public final class ConfigurationHistory {
     }
 
     void addEntry(LogEntry entry, long appliedIndex) {
-        configurationByIndex.put(entry.index(), Configuration.decodePayload(entry.payload()));
+        configurationByIndex.put(entry.index(), ConfigurationEntries.decodePayload(entry.payload()));
         configurationByIndex
                 .headMap(configurationByIndex.floorKey(appliedIndex))
                 .clear();

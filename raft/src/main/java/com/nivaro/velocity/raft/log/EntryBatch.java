@@ -3,7 +3,6 @@ package com.nivaro.velocity.raft.log;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.raft.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,7 +21,7 @@ public record EntryBatch(LogPosition previous, List<LogEntry> entries) {
                         .formatted(entry.index(), entry.epoch(), lowestEpoch, senderEpoch));
             }
             if (entry.payload()[0] == EntryType.CONFIGURATION) {
-                Configuration.decodePayload(entry.payload());
+                ConfigurationEntries.decodePayload(entry.payload());
             }
             lowestEpoch = entry.epoch();
             entries.add(entry);

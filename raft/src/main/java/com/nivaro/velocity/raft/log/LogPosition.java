@@ -2,14 +2,13 @@ package com.nivaro.velocity.raft.log;
 
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.raft.message.Message;
 
 /** Identifies an entry, and with it the whole log up to that entry. */
 public record LogPosition(long index, long epoch) {
     public static final LogPosition START = new LogPosition(0, 0);
 
     public static LogPosition read(ByteReader reader) {
-        return new LogPosition(Message.readNumber(reader), Message.readNumber(reader));
+        return new LogPosition(reader.readCounter(), reader.readCounter());
     }
 
     public void write(ByteWriter writer) {

@@ -14,7 +14,7 @@ public sealed interface Message {
 
     static Message read(ByteReader reader) {
         int type = reader.readByte();
-        long epoch = readNumber(reader);
+        long epoch = reader.readCounter();
         Message message = switch (type) {
             case Append.TYPE -> Append.read(epoch, reader);
             case Acknowledgement.TYPE -> Acknowledgement.read(epoch, reader);
@@ -27,24 +27,15 @@ public sealed interface Message {
             case VerifyResponse.TYPE -> VerifyResponse.read(epoch, reader);
             case CopyRequest.TYPE -> new CopyRequest(epoch, LogPosition.read(reader));
             case CopyResponse.TYPE ->
-                new CopyResponse(epoch, LogPosition.read(reader), readNumber(reader), EntryBatch.read(reader, epoch));
+                new CopyResponse(epoch, LogPosition.read(reader), reader.readCounter(), EntryBatch.read(reader, epoch));
             case CertificateRequest.TYPE -> new CertificateRequest(epoch, reader.readLong());
             case CertificateResponse.TYPE -> new CertificateResponse(epoch, reader.readLong(), reader.readLong());
-            case RepairRequest.TYPE -> new RepairRequest(epoch, readNumber(reader));
-            case RepairGrant.TYPE -> new RepairGrant(epoch, readNumber(reader));
+            case RepairRequest.TYPE -> new RepairRequest(epoch, reader.readCounter());
+            case RepairGrant.TYPE -> new RepairGrant(epoch, reader.readCounter());
             default -> throw new MalformedDataException("raft message type=%d is unknown".formatted(type));
         };
         reader.requireEnd();
         return message;
-    }
-
-    /** Reads an index, epoch or counter, which must leave room for arithmetic without overflow. */
-    static long readNumber(ByteReader reader) {
-        long value = reader.readVarLong();
-        if (value >>> 62 != 0) {
-            throw new MalformedDataException("value=%s exceeds 62 bits".formatted(Long.toUnsignedString(value)));
-        }
-        return value;
     }
 
     /**
@@ -85,14 +76,14 @@ public sealed interface Message {
             return new Append(
                     epoch,
                     reader.readByte(),
-                    readNumber(reader),
-                    readNumber(reader),
-                    readNumber(reader),
-                    readNumber(reader),
-                    readNumber(reader),
-                    readNumber(reader),
+                    reader.readCounter(),
+                    reader.readCounter(),
+                    reader.readCounter(),
+                    reader.readCounter(),
+                    reader.readCounter(),
+                    reader.readCounter(),
                     reader.readLong(),
-                    readNumber(reader),
+                    reader.readCounter(),
                     EntryBatch.read(reader, epoch));
         }
 
@@ -156,13 +147,13 @@ public sealed interface Message {
             return new Acknowledgement(
                     epoch,
                     reader.readVarInt(),
-                    readNumber(reader),
-                    readNumber(reader),
+                    reader.readCounter(),
+                    reader.readCounter(),
                     LogPosition.read(reader),
-                    readNumber(reader),
+                    reader.readCounter(),
                     reader.readLong(),
-                    readNumber(reader),
-                    readNumber(reader));
+                    reader.readCounter(),
+                    reader.readCounter());
         }
 
         public boolean hasFlag(int flag) {
@@ -255,8 +246,8 @@ public sealed interface Message {
                     epoch,
                     reader.readLong(),
                     reader.readByte(),
-                    readNumber(reader),
-                    readNumber(reader),
+                    reader.readCounter(),
+                    reader.readCounter(),
                     LogPosition.read(reader),
                     LogPosition.read(reader));
         }

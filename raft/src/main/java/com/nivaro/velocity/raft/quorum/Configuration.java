@@ -3,8 +3,6 @@ package com.nivaro.velocity.raft.quorum;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.raft.log.EntryType;
-import com.nivaro.velocity.raft.message.Message;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
@@ -57,11 +55,6 @@ public final class Configuration {
         return read(new ByteReader(encoded));
     }
 
-    /** Decodes the payload of an {@link EntryType#CONFIGURATION} entry. */
-    public static Configuration decodePayload(byte[] payload) {
-        return read(new ByteReader(payload, 1, payload.length - 1));
-    }
-
     public byte[] encode() {
         ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION).writeVarLong(version);
         for (List<Member> members : List.of(voters, outgoingVoters)) {
@@ -69,13 +62,6 @@ public final class Configuration {
                     members, (member, out) -> out.writeVarLong(member.nodeId()).writeString(member.zone()));
         }
         return writer.toByteArray();
-    }
-
-    public byte[] encodePayload() {
-        return new ByteWriter()
-                .writeByte(EntryType.CONFIGURATION)
-                .writeBytes(encode())
-                .toByteArray();
     }
 
     public long getVersion() {
@@ -164,14 +150,15 @@ public final class Configuration {
         }
     }
 
-    private static Configuration read(ByteReader reader) {
+    /** Reads a configuration that ends the input. */
+    public static Configuration read(ByteReader reader) {
         int formatVersion = reader.readByte();
         if (formatVersion != FORMAT_VERSION) {
             throw new MalformedDataException("configuration format=%d is not supported".formatted(formatVersion));
         }
         try {
             Configuration configuration =
-                    new Configuration(Message.readNumber(reader), readMembers(reader), readMembers(reader));
+                    new Configuration(reader.readCounter(), readMembers(reader), readMembers(reader));
             reader.requireEnd();
             return configuration;
         } catch (IllegalArgumentException exception) {

@@ -99,7 +99,7 @@ public final class Handover {
                 best = follower;
             }
         }
-        if (best == null || !context.penalty.isOutrankedBy(best, followers)) {
+        if (best == null || !context.penalty.isOutrankedBy(best.getPenalty(), combinePenalties(followers))) {
             lastBestNanos = context.activeNanos;
         }
         // When a third node fails, the owner can notice it before the follower has reported the same.
@@ -143,5 +143,13 @@ public final class Handover {
         lastReturnNanos = activeNanos;
         healthySinceNanos = activeNanos;
         return true;
+    }
+
+    private static int combinePenalties(FollowerProgress[] followers) {
+        int penaltyBits = 0;
+        for (FollowerProgress follower : followers) {
+            penaltyBits |= follower.getPenalty();
+        }
+        return penaltyBits;
     }
 }

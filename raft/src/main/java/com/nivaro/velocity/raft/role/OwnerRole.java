@@ -1,6 +1,7 @@
 package com.nivaro.velocity.raft.role;
 
 import com.nivaro.velocity.raft.context.ReplicaContext;
+import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.RaftLog;
@@ -156,7 +157,8 @@ public final class OwnerRole {
     private void changeMembership() {
         Configuration next = membershipChange.findNextConfiguration(followers, provenRound);
         if (next != null) {
-            log.append(new LogEntry(log.getLastIndex() + 1, context.getEpoch(), next.encodePayload()));
+            log.append(
+                    new LogEntry(log.getLastIndex() + 1, context.getEpoch(), ConfigurationEntries.encodePayload(next)));
             updateFollowers();
         }
     }

@@ -6,6 +6,7 @@ import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.TestGroup;
 import com.nivaro.velocity.raft.TestNode;
 import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.ConfigurationHistory;
 import com.nivaro.velocity.raft.log.EntryBatch;
 import com.nivaro.velocity.raft.log.EntryType;
@@ -79,7 +80,7 @@ class MembershipTest {
     void returnsToThePreviousConfigurationWhenTheLatestIsOverwritten() {
         TestNode storage = TestGroup.startGroup().getNode(1);
         Membership membership = Membership.createInitial(PAIR, 1);
-        LogEntry joint = new LogEntry(1, 1, new Configuration(5, ALL, PAIR).encodePayload());
+        LogEntry joint = new LogEntry(1, 1, ConfigurationEntries.encodePayload(new Configuration(5, ALL, PAIR)));
         RaftLog log = new RaftLog(
                 LogPoint.EMPTY, List.of(joint), new ConfigurationHistory(membership), storage, new WriteTracker(1), 0);
         assertThat(log.configurations.getLatest().getVoterIds()).isEqualTo(ALL_IDS);

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.simulator.cluster;
 
+import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -85,7 +86,7 @@ final class PartitionFiles {
     Optional<Configuration> findConfiguration() {
         return entries.reversed().stream()
                 .filter(LogEntry::isConfiguration)
-                .map(entry -> Configuration.decodePayload(entry.payload()))
+                .map(entry -> ConfigurationEntries.decodePayload(entry.payload()))
                 .findFirst()
                 .or(() -> Optional.of(checkpoint.point())
                         .filter(point -> point.configuration().length > 0)
