@@ -35,6 +35,7 @@ import com.nivaro.velocity.raft.role.Election;
 import com.nivaro.velocity.raft.role.FollowerRole;
 import com.nivaro.velocity.raft.role.Handover;
 import com.nivaro.velocity.raft.role.OwnerRole;
+import com.nivaro.velocity.raft.role.Role;
 import com.nivaro.velocity.raft.verification.CheckpointRepair;
 import com.nivaro.velocity.raft.verification.LogCopy;
 import com.nivaro.velocity.raft.verification.RebootCertificates;
@@ -65,8 +66,7 @@ public final class RaftReplica {
     private final RebootCertificates certificates;
     private final CheckpointRepair repair;
     private @Nullable Suspension suspension;
-    private FollowerRole follower;
-    private @Nullable OwnerRole owner;
+    private Role role;
     private long lastApplyNanos;
     private long deadlineNanos;
 
@@ -90,7 +90,7 @@ public final class RaftReplica {
         logCopy = new LogCopy(context);
         certificates = new RebootCertificates(context);
         repair = new CheckpointRepair(context);
-        follower = new FollowerRole(context);
+        role = new FollowerRole(context);
     }
 
     /** Handles a peer's message. A {@link MalformedDataException} leaves the replica unchanged. */
@@ -107,7 +107,7 @@ public final class RaftReplica {
             return;
         }
         if (message.epoch() > getEpoch()) {
-            boolean isFenced = owner != null && message instanceof VerifyRequest;
+            boolean isFenced = isOwner() && message instanceof VerifyRequest;
             context.saveHardState(context.getHardState().withEpoch(message.epoch()));
             becomeFollower();
             if (isFenced) {
@@ -118,7 +118,7 @@ public final class RaftReplica {
         switch (message) {
             case Append append when isCurrent -> receiveAppend(fromNodeId, append);
             case Acknowledgement acknowledgement -> {
-                if (isCurrent && owner != null) {
+                if (isCurrent && role instanceof OwnerRole owner) {
                     owner.receiveAcknowledgement(fromNodeId, acknowledgement);
                 }
             }
@@ -126,7 +126,7 @@ public final class RaftReplica {
             case Vote vote when isCurrent -> election.receiveVote(fromNodeId, vote);
             case Append _, VoteRequest _ -> context.send(fromNodeId, new EpochNotice(getEpoch()));
             case RepairRequest request -> {
-                if (owner != null && owner.canSpareFollower(fromNodeId)) {
+                if (role instanceof OwnerRole owner && owner.canSpareFollower(fromNodeId)) {
                     repair.grantRepair(fromNodeId, request);
                 }
             }
@@ -138,7 +138,7 @@ public final class RaftReplica {
             case CopyRequest request -> logCopy.receiveRequest(fromNodeId, request);
             case CopyResponse response -> {
                 if (isCopyingLog() && logCopy.receiveResponse(fromNodeId, response)) {
-                    follower.forgetMatch();
+                    forgetMatch();
                 }
             }
         }
@@ -154,7 +154,7 @@ public final class RaftReplica {
 
     /** Reports a reset connection. If the peer is the owner, a PreVote starts without waiting for the timeout. */
     public void onPeerDisconnected(int nodeId, long nowNanos) {
-        if (nodeId == getOwnerNodeId() && owner == null) {
+        if (nodeId == getOwnerNodeId() && !isOwner()) {
             beginInput(nowNanos);
             election.expireTimeout();
         }
@@ -179,19 +179,15 @@ public final class RaftReplica {
             pollVerification();
         }
         pollRole();
-        if (owner != null) {
-            owner.advanceCommitIndex();
-        } else {
-            follower.advanceCommitIndex();
-        }
+        role.advanceCommitIndex();
         applyCommittedEntries();
-        if (owner != null) {
+        if (role instanceof OwnerRole owner) {
             lowerDeadline(owner.sendAppends());
-        } else if (getOwnerNodeId() != NO_NODE) {
+        } else if (role instanceof FollowerRole follower && getOwnerNodeId() != NO_NODE) {
             follower.sendAcknowledgement(getOwnerNodeId());
             repair.poll();
         }
-        if (getOwnerNodeId() != NO_NODE && !follower.hasDiverged()) {
+        if (getOwnerNodeId() != NO_NODE && !hasDiverged()) {
             lowerDeadline(context.rounds.getDeadlineNanos());
         }
         context.rounds.confirmProofs(log.getAppliedIndex());
@@ -203,7 +199,7 @@ public final class RaftReplica {
 
     /** Returns whether this replica is the owner, has applied every entry of earlier epochs, and is not handing over. */
     public boolean canPropose() {
-        return owner != null && owner.canPropose();
+        return role instanceof OwnerRole owner && owner.canPropose();
     }
 
     /**
@@ -241,12 +237,12 @@ public final class RaftReplica {
     }
 
     public boolean isOwner() {
-        return owner != null;
+        return role instanceof OwnerRole;
     }
 
     /** Returns whether this replica is a healthy follower that is in contact with its owner and keeps up with it. */
     public boolean isCurrentFollower(long nowNanos) {
-        return owner == null
+        return role instanceof FollowerRole follower
                 && getOwnerNodeId() != NO_NODE
                 && follower.isQuorumWithOwner()
                 && context.isHealthy()
@@ -274,7 +270,7 @@ public final class RaftReplica {
         if (!context.isVerified) {
             return "unverified";
         }
-        if (owner != null) {
+        if (isOwner()) {
             return "owner";
         }
         return election.isCampaigning() ? "candidate" : "follower";
@@ -282,7 +278,7 @@ public final class RaftReplica {
 
     /** Returns what an operator should know or do, or an empty string. */
     public String getProblem() {
-        if (follower.hasDiverged()) {
+        if (hasDiverged()) {
             return "this replica holds entries that were given up by `velocity node accept-data-loss`; "
                     + "stop the node, empty its data directory and start it again";
         }
@@ -302,7 +298,7 @@ public final class RaftReplica {
         if (context.host.hasDamagedCheckpoint()) {
             return "the checkpoint is damaged; it is copied again once both other replicas are current and one is intact";
         }
-        if (owner != null) {
+        if (role instanceof OwnerRole owner) {
             return owner.describeMembershipChange();
         }
         return getOwnerNodeId() == NO_NODE ? "no owner: waiting for a majority of verified replicas" : "";
@@ -351,7 +347,7 @@ public final class RaftReplica {
             becomeFollower();
         }
         log.installCheckpoint(point);
-        follower.forgetMatch();
+        forgetMatch();
         context.checkpoints.onCheckpointDurable(point.index());
     }
 
@@ -371,7 +367,7 @@ public final class RaftReplica {
                 context.host.onCheckpointNeeded();
             }
             context.setMembership(membership);
-            if (owner != null) {
+            if (role instanceof OwnerRole owner) {
                 owner.updateFollowers();
             }
             context.requestPoll();
@@ -436,14 +432,23 @@ public final class RaftReplica {
     }
 
     private void becomeFollower() {
-        owner = null;
-        follower = new FollowerRole(context);
+        role = new FollowerRole(context);
         election.stopCampaign();
         context.setOwner(NO_NODE);
     }
 
+    private boolean hasDiverged() {
+        return role instanceof FollowerRole follower && follower.hasDiverged();
+    }
+
+    private void forgetMatch() {
+        if (role instanceof FollowerRole follower) {
+            follower.forgetMatch();
+        }
+    }
+
     private void receiveAppend(int ownerNodeId, Append append) {
-        if (owner != null) {
+        if (!(role instanceof FollowerRole follower)) {
             throw new IllegalStateException(
                     "nodes %d and %d both own epoch=%d".formatted(context.nodeId, ownerNodeId, getEpoch()));
         }
@@ -452,14 +457,16 @@ public final class RaftReplica {
         follower.receiveAppend(ownerNodeId, append);
         if (append.hasFlag(Append.CAMPAIGN) && context.canCampaign()) {
             election.startCampaign();
-            follower = new FollowerRole(context);
+            role = new FollowerRole(context);
         }
     }
 
     private void answerNonce(int peerId, VerifyRequest request) {
         election.excludeVoter(peerId);
         context.recordNonce(peerId);
-        int flags = (owner != null && owner.receiveNonce(peerId, request.nonce()) ? VerifyResponse.LEARNER : 0)
+        int flags = (role instanceof OwnerRole owner && owner.receiveNonce(peerId, request.nonce())
+                        ? VerifyResponse.LEARNER
+                        : 0)
                 | (certificates.confirmCertificate(peerId, request) ? VerifyResponse.CERTIFIED : 0);
         context.sendWhenDurable(peerId, verification.createResponse(request.nonce(), flags));
     }
@@ -482,37 +489,37 @@ public final class RaftReplica {
     }
 
     private void pollRole() {
-        if (owner != null && !owner.hasQuorum()) {
+        if (role instanceof OwnerRole owner && !owner.hasQuorum()) {
             becomeFollower();
             election.expireTimeout();
         }
-        if (owner != null) {
+        if (isOwner()) {
             return;
         }
         if (!election.hasWon()) {
             long epochBefore = getEpoch();
             lowerDeadline(context.nowNanos + election.poll());
             if (getEpoch() != epochBefore) {
-                follower = new FollowerRole(context);
+                role = new FollowerRole(context);
             }
             return;
         }
         election.stopCampaign();
-        owner = new OwnerRole(context, handover);
+        role = new OwnerRole(context, handover);
         context.setOwner(context.nodeId);
     }
 
     private void applyCommittedEntries() {
         RaftOptions.SizeLimits limits = context.options.sizeLimits();
         boolean isCatchingUp =
-                owner == null && getFreshInstantNanos() < context.nowNanos - context.options.electionTimeoutNanos();
+                !isOwner() && getFreshInstantNanos() < context.nowNanos - context.options.electionTimeoutNanos();
         long remainingBytes =
                 isCatchingUp ? limits.getCatchUpApplyBytes(context.nowNanos - lastApplyNanos) : limits.applyBytes();
         lastApplyNanos = context.nowNanos;
         while (log.getAppliedIndex() < log.getCommitIndex()
                 && !context.checkpoints.isFetching()
                 && !repair.holdsGrant()
-                && (owner != null || !context.host.isApplyBlocked())) {
+                && (isOwner() || !context.host.isApplyBlocked())) {
             if (remainingBytes <= 0) {
                 context.requestPoll();
                 break;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * A follower's side of replication within one epoch. It sends at most one acknowledgement per poll. If it is a quorum
  * together with the owner, it commits what both have synced, a round trip before the owner could report that.
  */
-public final class FollowerRole {
+public final class FollowerRole implements Role {
     private final ReplicaContext context;
     private final RaftLog log;
     private long session;
@@ -49,6 +49,7 @@ public final class FollowerRole {
         return isQuorumWithOwner;
     }
 
+    @Override
     public void advanceCommitIndex() {
         log.advanceCommitIndex(Math.min(committableIndex, log.getDurableIndex()));
     }

@@ -12,7 +12,7 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The owner of one epoch: it replicates entries, commits them, proves freshness rounds and changes the voters. */
-public final class OwnerRole {
+public final class OwnerRole implements Role {
     private final ReplicaContext context;
     private final RaftLog log;
     private final Handover handover;
@@ -97,6 +97,7 @@ public final class OwnerRole {
         return context.getConfiguration().isMajority(mask);
     }
 
+    @Override
     public void advanceCommitIndex() {
         commitIfReplicated(log.getDurableIndex());
         long neededIndex = log.getLastIndex() + 1;
