@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.protocol.input.PlausibleTimes;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -25,11 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Appends, and reads of aggregates and stored events. */
 final class EventCalls {
-    private static final int APPEND_FLAG_TIME = 1;
-    private static final int APPEND_FLAG_EXCLUDE_CURRENT = 2;
-    private static final int APPEND_FLAG_DECISION = 4;
-    private static final int READ_FLAG_SOURCES = 1;
-    private static final int READ_FLAG_ALLOW_PARTIAL = 2;
     private static final int TYPICAL_APPEND_BYTES = 80;
 
     private EventCalls() {}
@@ -45,9 +41,9 @@ final class EventCalls {
         Event.Guard guard = event.getGuard();
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
         body.writeVarLong(stream.getId())
-                .writeByte((event.hasTime() ? APPEND_FLAG_TIME : 0)
-                        | (options.excludeCurrent() ? APPEND_FLAG_EXCLUDE_CURRENT : 0)
-                        | (guard == null ? 0 : APPEND_FLAG_DECISION));
+                .writeByte((event.hasTime() ? RequestFlags.HAS_TIME : 0)
+                        | (options.excludeCurrent() ? RequestFlags.EXCLUDE_CURRENT : 0)
+                        | (guard == null ? 0 : RequestFlags.HAS_DECISION));
         FieldCodec.writeKey(body, "id", event.getId());
         int keyPartition = cluster.writePartitionKey(
                 body, stream.getKeyLabel(0), stream.getFields().getPrimaryKey(values));
@@ -89,8 +85,8 @@ final class EventCalls {
             Call call, StreamCodec stream, String keyName, String keyValue, ReadOptions options) {
         int keyIndex = stream.getKeyIndex(keyName);
         ByteWriter query = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(keyIndex);
-        query.writeByte((options.listSources() ? READ_FLAG_SOURCES : 0)
-                | (options.allowPartial() ? READ_FLAG_ALLOW_PARTIAL : 0));
+        query.writeByte((options.listSources() ? RequestFlags.LIST_SOURCES : 0)
+                | (options.allowPartial() ? RequestFlags.ALLOW_PARTIAL : 0));
         int keyOffset = query.getSize();
         stream.writeKeyValue(query, keyIndex, keyValue);
         int keyPartition = ClusterLayout.findPartition(

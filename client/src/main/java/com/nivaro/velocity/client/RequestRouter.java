@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import java.util.concurrent.CompletableFuture;
 
@@ -47,7 +48,6 @@ public final class RequestRouter {
             throw new VelocityException(
                     ErrorCode.NO_QUORUM, "the node has not loaded schema version=%s yet".formatted(schemaVersion));
         }
-        ByteReader bounds = new ByteReader(body.getArray(), body.getOffset(), body.getRemaining());
         UnroutedRequest request = new UnroutedRequest(
                 type,
                 body,
@@ -68,7 +68,9 @@ public final class RequestRouter {
             return type == FrameType.BIND ? write.thenApply(answer -> markPossiblyNew(answer, write)) : write;
         }
         int readClass = PartitionRoute.getReadClass(
-                bounds.readVarLong() > 0, bounds.readCount() > 0, request.readsSecondaryKey());
+                ReadBounds.allowsStaleness(request.getBody()),
+                ReadBounds.hasMinPosition(request.getBody()),
+                request.readsSecondaryKey());
         return call.submitEncodedRead(type, partition, request.getBody(), readClass, pinnedNodeId, decoder);
     }
 

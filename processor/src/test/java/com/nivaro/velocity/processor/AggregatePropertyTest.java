@@ -4,13 +4,13 @@ import static com.nivaro.velocity.processor.RandomAggregates.KEY_FIELDS;
 import static com.nivaro.velocity.processor.RandomAggregates.MINUTE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.processor.request.PreparedAppend;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -93,7 +93,7 @@ class AggregatePropertyTest {
             long time = clock - choices.pick(List.of(0L, 0L, -5L, 30 * MINUTE - 1, random.nextInt(2500) * MINUTE));
             byte[] body = requests.encodeAppend(id, card, time, event);
             boolean excludesCurrent = random.nextInt(4) == 0;
-            body[1] |= (byte) (excludesCurrent ? PreparedAppend.FLAG_EXCLUDE_CURRENT : 0);
+            body[1] |= (byte) (excludesCurrent ? RequestFlags.EXCLUDE_CURRENT : 0);
             event.putAll(Map.of("id", id, "card", card, "time", time, "declined", false));
             event.putIfAbsent("online", true);
             ByteReader answer = replica.executeWrite(FrameType.APPEND, body, clock);

@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.record.RecordCursor;
-import com.nivaro.velocity.processor.request.PreparedAppend;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -195,7 +195,7 @@ class RetriedAppendTest {
 
     private static byte[] excludeCurrent(byte[] request) {
         byte[] changed = request.clone();
-        changed[1] |= PreparedAppend.FLAG_EXCLUDE_CURRENT;
+        changed[1] |= RequestFlags.EXCLUDE_CURRENT;
         return changed;
     }
 

@@ -58,11 +58,7 @@ public final class Token {
 
     public void write(ByteWriter writer) {
         writer.writeLong(clusterId.getMostSignificantBits()).writeLong(clusterId.getLeastSignificantBits());
-        writeOffsets(writer);
-    }
 
-    /** Writes {@code [var partition, var offset]}, the minimum positions of a read request. */
-    public void writeOffsets(ByteWriter writer) {
         writer.writeVarLong(entries.length / 2);
         for (long value : entries) {
             writer.writeVarLong(value);

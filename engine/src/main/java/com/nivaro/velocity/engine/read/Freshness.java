@@ -1,5 +1,7 @@
 package com.nivaro.velocity.engine.read;
 
+import com.nivaro.velocity.protocol.frame.ReadBounds;
+
 /** What a replica can prove about the state behind one kind of key. Proofs come in numbered rounds. */
 public interface Freshness {
     /** Returns the number of a round that starts after this call. */
@@ -16,4 +18,13 @@ public interface Freshness {
 
     /** Returns whether the state reflects the input of {@code partition} through {@code offset}. */
     boolean reflectsPosition(int partition, long offset);
+
+    default boolean reflectsMinPositions(ReadBounds bounds) {
+        for (int index = 0; index < bounds.partitions().length; index++) {
+            if (!reflectsPosition(bounds.partitions()[index], bounds.offsets()[index])) {
+                return false;
+            }
+        }
+        return true;
+    }
 }

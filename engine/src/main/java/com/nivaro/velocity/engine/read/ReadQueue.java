@@ -17,6 +17,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.AggregateValues;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReadBounds;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -126,7 +127,7 @@ public final class ReadQueue {
                 admission.admitRequest(request, weight, pendingWeight), bounds, prepared, freshness, weight);
         read.partialAnswerNanos = nowNanos + (request.deadlineNanos() - nowNanos) / 2;
         // Renewing the proof at half the bound keeps a stream of bounded-stale reads from ever waiting.
-        if (!isWithin(freshness, bounds.maxStalenessNanos() / 2, nowNanos) || !bounds.arePositionsReached(freshness)) {
+        if (!isWithin(freshness, bounds.maxStalenessNanos() / 2, nowNanos) || !freshness.reflectsMinPositions(bounds)) {
             read.requiredRound = freshness.requestRound();
         }
         advanceRead(read, nowNanos);
@@ -183,7 +184,7 @@ public final class ReadQueue {
                 || (read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint)
                         && (context.clock().isKnown() || !read.prepared.hasAggregates()));
         List<Integer> missingSources = current ? List.of() : findMissingSources(read, nowNanos);
-        if (missingSources != null && read.bounds.arePositionsReached(read.freshness)) {
+        if (missingSources != null && read.freshness.reflectsMinPositions(read.bounds)) {
             if (read.prepared.getRecordKeys().length == 0
                     || read.checkpointIndex == checkpointer.getCheckpointIndex()) {
                 answerRead(read, withinBound || !missingSources.isEmpty(), missingSources, nowNanos);

@@ -31,7 +31,7 @@ public record PreparedAppend(
         boolean excludesCurrent,
         RetentionHorizon horizon)
         implements PreparedWrite {
-    // The flags of the request and of the command.
+    // The flags of the logged command.
     public static final int FLAG_HAS_TIME = 1;
     public static final int FLAG_EXCLUDE_CURRENT = 2;
 

@@ -21,6 +21,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -29,8 +30,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates the read requests of {@code docs/protocol.md} and writes their answers, with the schema at that later time. */
 public final class ReadRequests {
-    private static final int FLAG_LIST_SOURCES = 1;
-    private static final int FLAG_ALLOW_PARTIAL = 2;
     private static final byte[][] NO_RECORD_KEYS = {};
 
     /** A page of the outcome feed ends with the outcome that takes it to this size. */
@@ -74,8 +73,8 @@ public final class ReadRequests {
                     "key %s has been dropped from stream %s"
                             .formatted(stream.keys().get(keyIndex).name(), stream.name()));
         }
-        int flags = RequestValidator.readFlags(body, FLAG_LIST_SOURCES | FLAG_ALLOW_PARTIAL);
-        boolean listsSources = (flags & FLAG_LIST_SOURCES) != 0 && keyIndex > 0;
+        int flags = RequestValidator.readFlags(body, RequestFlags.LIST_SOURCES | RequestFlags.ALLOW_PARTIAL);
+        boolean listsSources = (flags & RequestFlags.LIST_SOURCES) != 0 && keyIndex > 0;
         int keyOffset = validator.validateLocalKey(body, stream.keys().get(keyIndex));
         byte[] key = Arrays.copyOfRange(body.getArray(), keyOffset, body.getOffset());
         return new AggregatesRead(
@@ -84,7 +83,7 @@ public final class ReadRequests {
                 keyIndex,
                 key,
                 listsSources ? components.inbox() : null,
-                (flags & FLAG_ALLOW_PARTIAL) != 0);
+                (flags & RequestFlags.ALLOW_PARTIAL) != 0);
     }
 
     private PreparedRead prepareEventRead(ByteReader body) {

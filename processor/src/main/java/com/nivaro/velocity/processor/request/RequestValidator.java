@@ -14,6 +14,7 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
 import java.util.List;
 
@@ -25,8 +26,6 @@ import java.util.List;
 public final class RequestValidator {
     static final String EVENT_ID = "id";
     static final String IDEMPOTENCY_KEY = "idempotency key";
-
-    private static final int FLAG_HAS_DECISION = 4;
 
     private final List<StreamDefinition> streams;
     private final List<FieldsValidator> eventValidators;
@@ -107,15 +106,14 @@ public final class RequestValidator {
 
     public PreparedWrite prepareAppend(ByteReader body) {
         StreamDefinition stream = readStream(body);
-        int flags =
-                readFlags(body, PreparedAppend.FLAG_HAS_TIME | PreparedAppend.FLAG_EXCLUDE_CURRENT | FLAG_HAS_DECISION);
-        boolean hasTime = (flags & PreparedAppend.FLAG_HAS_TIME) != 0;
+        int flags = readFlags(body, RequestFlags.ALL_APPEND_FLAGS);
+        boolean hasTime = (flags & RequestFlags.HAS_TIME) != 0;
         byte[] recordKey = readEventKey(body, stream);
         long time = hasTime ? body.readVarLong() : PreparedAppend.NO_TIME;
         if (hasTime && time < 0) {
             throw createInvalidInput("time must be at least 0");
         }
-        DecisionBody guard = (flags & FLAG_HAS_DECISION) != 0 ? readGuard(body, stream, recordKey) : null;
+        DecisionBody guard = (flags & RequestFlags.HAS_DECISION) != 0 ? readGuard(body, stream, recordKey) : null;
         int fieldsOffset = body.getOffset();
         eventValidators.get(stream.id()).validateFields(body);
         PreparedAppend append = new PreparedAppend(
@@ -123,7 +121,7 @@ public final class RequestValidator {
                 recordKey,
                 time,
                 Arrays.copyOfRange(body.getArray(), fieldsOffset, body.getOffset()),
-                (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0,
+                (flags & RequestFlags.EXCLUDE_CURRENT) != 0,
                 components.progress().getHorizon());
         return guard == null ? append : new PreparedGuardedAppend(append, guard, components.progress(), availability);
     }

@@ -20,9 +20,6 @@ public final class UnroutedRequest {
     /** The receiving node's own replica must answer the read. */
     public static final int LOCAL_REPLICA = ClusterLayout.METADATA_PARTITION + 2;
 
-    private static final int APPEND_FLAG_TIME = 1;
-    private static final int APPEND_FLAG_DECISION = 4;
-
     private final ByteWriter body;
     private final UnaryOperator<String> replacement;
     private final SchemaDescriptor.Stream stream;
@@ -113,22 +110,19 @@ public final class UnroutedRequest {
     }
 
     private void copyReadBounds(ByteReader input) {
-        body.writeVarLong(input.readVarLong());
-        int positionCount = input.readCount();
-        body.writeVarLong(positionCount);
-        for (int index = 0; index < positionCount; index++) {
-            body.writeVarLong(input.readVarLong()).writeVarLong(input.readVarLong());
-        }
+        int startOffset = input.getOffset();
+        ReadBounds.skip(input);
+        body.writeBytes(input.getArray(), startOffset, input.getOffset() - startOffset);
     }
 
     private void copyAppend(ByteReader input) {
         int flags = input.readByte();
         copyText(input, body.writeByte(flags), false);
         copyKey(input, stream.keys().get(0));
-        if ((flags & APPEND_FLAG_TIME) != 0) {
+        if ((flags & RequestFlags.HAS_TIME) != 0) {
             body.writeVarLong(input.readVarLong());
         }
-        if ((flags & APPEND_FLAG_DECISION) != 0) {
+        if ((flags & RequestFlags.HAS_DECISION) != 0) {
             SchemaDescriptor.Decision decision = copyId(input, stream.decisions(), "decision");
             ByteWriter parameters = new ByteWriter();
             copyFields(new ByteReader(input.readSizedBytes()), parameters, decision.parameters());

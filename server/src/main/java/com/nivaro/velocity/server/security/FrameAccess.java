@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.security;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReadBounds;
 
 /** Declares what each frame type requires, and where its body names the stream. */
 public final class FrameAccess {
@@ -29,20 +30,12 @@ public final class FrameAccess {
     /** Reads the body of a request whose access {@link Access#isPerStream} up to its stream id. */
     static int readStreamId(FrameType type, Access access, ByteReader body) {
         if (access == Access.READ_STREAM || access == Access.READ_STREAM_OUTCOME) {
-            skipReadBounds(body);
+            ReadBounds.skip(body);
         }
         if (type == FrameType.READ_OUTCOME) {
             PackedText.skip(body);
             return body.hasRemaining() ? body.readVarInt() : NO_STREAM;
         }
         return body.readVarInt();
-    }
-
-    private static void skipReadBounds(ByteReader body) {
-        body.readVarLong();
-        for (int remainingCount = body.readCount(); remainingCount > 0; remainingCount--) {
-            body.readVarLong();
-            body.readVarLong();
-        }
     }
 }

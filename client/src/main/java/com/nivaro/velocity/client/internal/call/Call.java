@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -46,13 +47,13 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
             ByteWriter query,
             ReadConstraints options,
             Request.Decoder<T> decoder) {
-        ByteWriter body = new ByteWriter(query.getSize() + 48).writeVarLong(options.maxStalenessMillis());
-        boolean hasMinPosition = writeMinPositions(body, partition, secondaryKey, options);
+        ByteWriter body = new ByteWriter(query.getSize() + 48);
+        boolean hasMinPosition = writeBounds(body, partition, secondaryKey, options);
         body.writeBytes(query.getArray(), 0, query.getSize());
         if (cluster.hasClearValue(type, body)) {
             // The partition is unknown, so the minimum positions of all are sent.
             body.clear();
-            writeMinPositions(body.writeVarLong(options.maxStalenessMillis()), partition, true, options);
+            writeBounds(body, partition, true, options);
             body.writeBytes(query.getArray(), 0, query.getSize());
             return submitUnrouted(type, partition, body, options.pinnedNodeId(), decoder);
         }
@@ -113,27 +114,19 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
     }
 
     /** Only a secondary key depends on partitions other than its own. Returns whether any position was written. */
-    private boolean writeMinPositions(ByteWriter body, int partition, boolean secondaryKey, ReadConstraints options) {
+    private boolean writeBounds(ByteWriter body, int partition, boolean secondaryKey, ReadConstraints options) {
         Token token = options.minPosition();
         if (token != null) {
             token.requireCluster(cluster.getLayout());
         }
         int firstPartition = secondaryKey ? 0 : partition;
         long[] offsets = new long[secondaryKey ? cluster.getLayout().getPartitionCount() : 1];
-        int count = 0;
         for (int index = 0; index < offsets.length; index++) {
             // A read without staleness reflects the client's acknowledged writes anyway.
             long writtenOffset =
                     options.maxStalenessMillis() > 0 ? cluster.getWrittenOffset(firstPartition + index) : 0;
             offsets[index] = Math.max(writtenOffset, token == null ? 0 : token.getOffset(firstPartition + index));
-            count += offsets[index] > 0 ? 1 : 0;
         }
-        body.writeVarLong(count);
-        for (int index = 0; index < offsets.length; index++) {
-            if (offsets[index] > 0) {
-                body.writeVarLong(firstPartition + index).writeVarLong(offsets[index]);
-            }
-        }
-        return count > 0;
+        return ReadBounds.write(body, options.maxStalenessMillis(), firstPartition, offsets);
     }
 }

@@ -1,0 +1,16 @@
+package com.nivaro.velocity.protocol.frame;
+
+/** The bits of the flag byte in a request's body. */
+public final class RequestFlags {
+    // Of APPEND.
+    public static final int HAS_TIME = 1;
+    public static final int EXCLUDE_CURRENT = 2;
+    public static final int HAS_DECISION = 4;
+    public static final int ALL_APPEND_FLAGS = HAS_TIME | EXCLUDE_CURRENT | HAS_DECISION;
+
+    // Of READ_AGGREGATES.
+    public static final int LIST_SOURCES = 1;
+    public static final int ALLOW_PARTIAL = 2;
+
+    private RequestFlags() {}
+}
