@@ -40,6 +40,19 @@ Three first attempts were wrong.
 Seed 106 found a fault of the product. When a zone failed during a replacement, the owners reported the move's progress as a problem, and so did not count as current.
 `node safe-to-stop` uses the same test, so it would have refused to stop even the dead target.
 
+### Runs
+
+These ran at 500 to 3,000 authorizations/s, in the zone lab, at load averages of up to 150. Together they had 113 faults, among them 23 accepted losses, and 179 operations,
+among them 14 restores. Of the operations, 20 had ended before their fault. A fault with its operations takes about half a minute, so this is a small sample.
+
+| Nodes | Seeds | Faults | Result |
+|---|---|---|---|
+| 3 | 101, 107, 109, 116 | 36 | Passed |
+| 6 | 105, 108, 110, 115 | 44 | Passed |
+| 6, accepted losses only | 1, 111, 112 | 9 | Passed |
+| 3 and 6 | 102, 103, 104 | 22 | No violation until the audit's own mistake with lookups ended them |
+| 6 | 106 | 2 | The owners that did not count as current |
+
 ### Defects put back
 
 Each was put back alone, and run with seed 1 at 500 authorizations/s.
