@@ -46,7 +46,7 @@ abstract class ShardRaftHost implements RaftHost {
     }
 
     @Override
-    public long getReturnOffsetNanos() {
+    public long getFailbackOffsetNanos() {
         return FailbackSchedule.computeOffsetNanos(context.getLayout(), partition);
     }
 }

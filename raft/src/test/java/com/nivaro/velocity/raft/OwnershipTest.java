@@ -183,7 +183,7 @@ class OwnershipTest {
     @Test
     void addsTheHostsOffsetToTheDelayOfAReturn() {
         TestGroup group = TestGroup.startGroup();
-        group.nodes.forEach(node -> node.returnOffsetNanos = 1_000_000_000);
+        group.nodes.forEach(node -> node.failbackOffsetNanos = 1_000_000_000);
         group.isolateNode(1);
         group.runForMillis(500);
         group.healLinks();

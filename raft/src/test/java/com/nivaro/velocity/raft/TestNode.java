@@ -25,7 +25,7 @@ public final class TestNode implements RaftHost, LogStorage {
     boolean isShortOfResources;
     boolean isCatchingUp;
     public IntPredicate isPeerReachable = _ -> true;
-    long returnOffsetNanos;
+    long failbackOffsetNanos;
     public boolean isMarkedVerified;
     public boolean hasDamagedCheckpoint;
     int suspensionPeerId;
@@ -139,8 +139,8 @@ public final class TestNode implements RaftHost, LogStorage {
     }
 
     @Override
-    public long getReturnOffsetNanos() {
-        return returnOffsetNanos;
+    public long getFailbackOffsetNanos() {
+        return failbackOffsetNanos;
     }
 
     @Override

@@ -43,7 +43,7 @@ final class FollowerSession implements ClientSession {
     }
 
     @Override
-    public ByteWriter getResponseBuffer() {
+    public ByteWriter beginResponse() {
         if (refusals.getSize() >= MAX_REFUSAL_BYTES) {
             sendRefusals();
         }

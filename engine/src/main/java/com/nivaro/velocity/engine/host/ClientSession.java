@@ -4,13 +4,19 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 
 /** One client connection, as a shard sees it. */
 public interface ClientSession {
-    /** Returns the buffer for whole response frames. The host sends it after the poll; a closed session discards it. */
-    ByteWriter getResponseBuffer();
+    /**
+     * Ends a request, and returns the buffer to which the caller writes its whole response frame. The host sends the
+     * buffer after the poll; a closed session discards it.
+     */
+    ByteWriter beginResponse();
 
     /** Returns whether no response can reach the client any more. */
     default boolean isClosed() {
         return false;
     }
+
+    /** Ends a request without a response, because the session is closed. */
+    default void abandonRequest() {}
 
     /**
      * Reports that a request has been logged. Returns true if another replica answers it; the shard then writes no

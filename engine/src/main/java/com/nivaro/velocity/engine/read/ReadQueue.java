@@ -150,7 +150,9 @@ public final class ReadQueue {
         for (int remainingCount = waitingReads.size(); remainingCount > 0; remainingCount--) {
             PendingRead read = waitingReads.remove();
             pendingWeight -= read.weight;
-            if (!read.request.session().isClosed()) {
+            if (read.request.session().isClosed()) {
+                read.request.session().abandonRequest();
+            } else {
                 advanceRead(read, nowNanos);
             }
         }

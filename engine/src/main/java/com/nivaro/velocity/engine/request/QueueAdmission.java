@@ -25,7 +25,7 @@ public final class QueueAdmission {
                         && weightBySession.getOrDefault(session, 0) < maxWeight / SESSION_RESERVE_DIVISOR);
     }
 
-    /** Returns the request to queue in place of {@code request}. It counts until it is answered or found closed. */
+    /** Returns the request to queue in place of {@code request}. It counts until it is answered or abandoned. */
     public Request admitRequest(Request request, int weight, int queueWeight) {
         if (queueWeight < maxWeight / 2) {
             return request;
@@ -47,18 +47,19 @@ public final class QueueAdmission {
         }
 
         @Override
-        public ByteWriter getResponseBuffer() {
+        public ByteWriter beginResponse() {
             releaseWeight();
-            return session.getResponseBuffer();
+            return session.beginResponse();
         }
 
         @Override
         public boolean isClosed() {
-            if (session.isClosed()) {
-                releaseWeight();
-                return true;
-            }
-            return false;
+            return session.isClosed();
+        }
+
+        @Override
+        public void abandonRequest() {
+            releaseWeight();
         }
 
         @Override

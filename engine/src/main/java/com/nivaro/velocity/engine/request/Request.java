@@ -28,7 +28,7 @@ public record Request(ClientSession session, long id, long deadlineNanos, Reques
         if (sample != null) {
             sample.recordResponse();
         }
-        return session.getResponseBuffer();
+        return session.beginResponse();
     }
 
     public void refuse(VelocityException reason) {

@@ -76,7 +76,7 @@ final class Backfiller implements ClientSession {
     }
 
     @Override
-    public ByteWriter getResponseBuffer() {
+    public ByteWriter beginResponse() {
         context.backfillPacer().recordCompletion(batchStartNanos, context.host().getMonotonicNanos());
         isBatchRunning = false;
         answer.clear();

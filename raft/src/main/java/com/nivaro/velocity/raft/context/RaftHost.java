@@ -33,7 +33,7 @@ public interface RaftHost {
     }
 
     /** Returns how much longer than the configured delay this group waits before it returns to its preferred owner. */
-    default long getReturnOffsetNanos() {
+    default long getFailbackOffsetNanos() {
         return 0;
     }
 

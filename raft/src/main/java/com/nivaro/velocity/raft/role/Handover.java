@@ -27,9 +27,9 @@ public final class Handover {
     private long sampledIndex;
     private long sampledNanos;
     private long healthySinceNanos;
-    private long lastReturnNanos;
+    private long lastFailbackNanos;
     private int backoffShift;
-    private long returnOffsetNanos = UNKNOWN_OFFSET;
+    private long failbackOffsetNanos = UNKNOWN_OFFSET;
 
     /** When no follower had a lower penalty. */
     private long lastBestNanos;
@@ -44,7 +44,7 @@ public final class Handover {
         target = null;
         sampledIndex = 0;
         lastBestNanos = context.activeNanos;
-        returnOffsetNanos = UNKNOWN_OFFSET;
+        failbackOffsetNanos = UNKNOWN_OFFSET;
         healthySinceNanos = context.activeNanos;
     }
 
@@ -85,14 +85,14 @@ public final class Handover {
         boolean isLeaving = configuration.isJoint()
                 && isConfigurationCommitted
                 && !configuration.hasRemainingVoter(context.getOwnMask());
-        boolean canReturn = !configuration.isJoint() && membership.targetVersion() >= configuration.getVersion();
+        boolean canFailBack = !configuration.isJoint() && membership.targetVersion() >= configuration.getVersion();
         FollowerProgress best = null;
         for (FollowerProgress follower : followers) {
             if (!configuration.hasRemainingVoter(follower.getMask())) {
                 continue;
             }
             if (follower.nodeId == membership.preferredOwnerId()
-                    && (isLeaving ? follower.canTakeOver() : canReturn && takeReturnAttempt(follower))) {
+                    && (isLeaving ? follower.canTakeOver() : canFailBack && takeFailbackAttempt(follower))) {
                 return follower;
             }
             if (follower.canTakeOver() && (best == null || isBetterTarget(follower, best))) {
@@ -116,7 +116,7 @@ public final class Handover {
                 : follower.getPenalty() < other.getPenalty();
     }
 
-    private boolean takeReturnAttempt(FollowerProgress preferred) {
+    private boolean takeFailbackAttempt(FollowerProgress preferred) {
         long activeNanos = context.activeNanos;
         if (preferred.getVerifiedMatchIndex() >= sampledIndex) {
             sampledIndex = context.log.getLastIndex();
@@ -125,22 +125,22 @@ public final class Handover {
         if (!preferred.canTakeOver()
                 || preferred.getPenalty() > context.penalty.getCurrentValue()
                 || activeNanos - sampledNanos > timeoutNanos / 2) {
-            returnOffsetNanos = UNKNOWN_OFFSET;
+            failbackOffsetNanos = UNKNOWN_OFFSET;
             healthySinceNanos = activeNanos;
             return false;
         }
         long delayNanos = context.options.preferredOwnerDelayNanos();
-        if (activeNanos - lastReturnNanos > delayNanos << (backoffShift + 2)) {
+        if (activeNanos - lastFailbackNanos > delayNanos << (backoffShift + 2)) {
             backoffShift = 0;
         }
-        if (returnOffsetNanos == UNKNOWN_OFFSET) {
-            returnOffsetNanos = context.host.getReturnOffsetNanos();
+        if (failbackOffsetNanos == UNKNOWN_OFFSET) {
+            failbackOffsetNanos = context.host.getFailbackOffsetNanos();
         }
-        if (activeNanos - healthySinceNanos < (delayNanos << backoffShift) + returnOffsetNanos) {
+        if (activeNanos - healthySinceNanos < (delayNanos << backoffShift) + failbackOffsetNanos) {
             return false;
         }
         backoffShift = Math.min(MAX_BACKOFF_SHIFT, backoffShift + 1);
-        lastReturnNanos = activeNanos;
+        lastFailbackNanos = activeNanos;
         healthySinceNanos = activeNanos;
         return true;
     }

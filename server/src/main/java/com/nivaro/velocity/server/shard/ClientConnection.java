@@ -35,7 +35,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private final Shard shard;
     private final ClientConnections clients;
     private FrameAuthorizer authorizer;
-    private final Supplier<ByteWriter> responseBufferSupplier = this::getResponseBuffer;
+    private final Supplier<ByteWriter> responseBufferSupplier = this::beginResponse;
     private ByteWriter responses = new ByteWriter();
     private boolean dirty;
     private boolean overflowed;
@@ -54,7 +54,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     }
 
     @Override
-    public ByteWriter getResponseBuffer() {
+    public ByteWriter beginResponse() {
         if (!dirty) {
             dirty = true;
             clients.requestFlush(this);

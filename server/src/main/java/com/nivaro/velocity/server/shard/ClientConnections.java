@@ -58,7 +58,7 @@ final class ClientConnections {
             connection.reportBufferBytes();
         });
         NodeConfig config = context.config();
-        ByteWriter writer = connection.getResponseBuffer();
+        ByteWriter writer = connection.beginResponse();
         int prefixOffset = FrameType.WELCOME.beginFrame(writer);
         new Welcome(
                         config.nodeId(),
@@ -131,7 +131,7 @@ final class ClientConnections {
         for (ClientConnection connection : connections) {
             Caller caller = connection.getCaller();
             connection.setAuthorizer(new FrameAuthorizer(context.security(), caller, schema.getDescriptor()));
-            ByteWriter writer = connection.getResponseBuffer();
+            ByteWriter writer = connection.beginResponse();
             int prefixOffset = FrameType.SCHEMA_CHANGED.beginFrame(writer);
             schema.getDescriptor().write(writer.writeVarLong(schema.getVersion()));
             StreamHashing.writeAll(writer, context.security().describeHashings(caller, schema));
@@ -146,7 +146,7 @@ final class ClientConnections {
         bodyEncoder.accept(frame);
         frame.endLengthPrefix(prefixOffset);
         for (ClientConnection connection : connections) {
-            connection.getResponseBuffer().writeBytes(frame.getArray(), 0, frame.getSize());
+            connection.beginResponse().writeBytes(frame.getArray(), 0, frame.getSize());
         }
     }
 

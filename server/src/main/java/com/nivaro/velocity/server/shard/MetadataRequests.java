@@ -38,7 +38,7 @@ final class MetadataRequests {
                     ErrorCode.OVERLOADED, "%d metadata requests are waiting".formatted(MAX_PENDING_COMMANDS));
         }
         switch (type) {
-            case READ_METADATA -> Responses.writeAnswer(session.getResponseBuffer(), requestId, view::writeState);
+            case READ_METADATA -> Responses.writeAnswer(session.beginResponse(), requestId, view::writeState);
             case METADATA_COMMAND ->
                 submitCommand(session, requestId, deadlineNanos, body.readBoolean(), MetadataCommand.read(body));
             case ACCEPT_DATA_LOSS -> {
@@ -77,7 +77,7 @@ final class MetadataRequests {
         encoder.accept(response);
         shardExecutor.execute(() -> {
             pendingCount--;
-            session.getResponseBuffer().writeBytes(response.getArray(), 0, response.getSize());
+            session.beginResponse().writeBytes(response.getArray(), 0, response.getSize());
         });
     }
 }

@@ -86,7 +86,7 @@ final class UnroutedRequests {
         if (answer.schemaVersion() <= announcedSchemaVersion.getAsLong()) {
             pendingBytes -= request.byteCount;
             Responses.writeAnswer(
-                    request.connection.getResponseBuffer(),
+                    request.connection.beginResponse(),
                     request.id,
                     writer -> writer.writeBytes(
                             answer.body().getArray(), 0, answer.body().getSize()));
@@ -105,6 +105,6 @@ final class UnroutedRequests {
         // The router's client is closed when this node stops, and the caller can then use another node.
         ErrorCode code = refusal.getCode() == ErrorCode.CLIENT_CLOSED ? ErrorCode.NO_QUORUM : refusal.getCode();
         Responses.writeError(
-                request.connection.getResponseBuffer(), request.id, code, String.valueOf(refusal.getMessage()));
+                request.connection.beginResponse(), request.id, code, String.valueOf(refusal.getMessage()));
     }
 }

@@ -128,7 +128,7 @@ final class SimulatedShard implements ShardHost, ClientSession {
     }
 
     @Override
-    public ByteWriter getResponseBuffer() {
+    public ByteWriter beginResponse() {
         return responseBuffer;
     }
 
