@@ -109,9 +109,11 @@ final class ResourceMonitor implements NodeResources {
         isReserveExhausted = freeDiskBytes < diskReserveBytes - baseReserveBytes / 2
                 || excessMemoryBytes
                         > Math.max(MIN_MEMORY_RESERVE_BYTES, config.memoryBudgetBytes() / MEMORY_RESERVE_DIVISOR);
+        // Checkpoints have yet to write the recent changes, which are both in memory and in the log.
+        long requiredDiskBytes = diskReserveBytes + Math.min(NativeMemory.getAllocatedBytes(), log.getDiskBytes());
         String current = null;
-        if (freeDiskBytes < diskReserveBytes) {
-            current = "node %d has less than %d MiB of free disk".formatted(config.nodeId(), diskReserveBytes >> 20);
+        if (freeDiskBytes < requiredDiskBytes) {
+            current = "node %d has less than %d MiB of free disk".formatted(config.nodeId(), requiredDiskBytes >> 20);
         } else if (excessMemoryBytes > 0) {
             current =
                     "node %d exceeds memory_budget=%dMiB".formatted(config.nodeId(), config.memoryBudgetBytes() >> 20);
