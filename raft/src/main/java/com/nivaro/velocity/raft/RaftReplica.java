@@ -10,11 +10,11 @@ import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.LogEntry;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.message.Message.Acknowledgement;
 import com.nivaro.velocity.raft.message.Message.Append;
@@ -74,7 +74,7 @@ public final class RaftReplica {
     public RaftReplica(
             int nodeId,
             Membership membership,
-            LogPoint checkpoint,
+            RecoveryPoint checkpoint,
             RecoveredLog recoveredLog,
             LogStorage storage,
             RaftHost host,
@@ -322,9 +322,9 @@ public final class RaftReplica {
     }
 
     /** Returns the point for a checkpoint of everything applied so far. */
-    public LogPoint getAppliedPoint() {
+    public RecoveryPoint getAppliedPoint() {
         LogPosition position = log.getPosition(log.getAppliedIndex());
-        return new LogPoint(
+        return new RecoveryPoint(
                 position.index(), position.epoch(), getAppliedConfiguration().encode());
     }
 
@@ -339,7 +339,7 @@ public final class RaftReplica {
     }
 
     /** Completes {@link RaftHost#fetchCheckpoint}: the checkpoint is durable, and the state is now at {@code point}. */
-    public void installCheckpoint(LogPoint point, long nowNanos) {
+    public void installCheckpoint(RecoveryPoint point, long nowNanos) {
         beginInput(nowNanos);
         context.checkpoints.finishFetch(context.activeNanos);
         if (point.epoch() > getEpoch()) {

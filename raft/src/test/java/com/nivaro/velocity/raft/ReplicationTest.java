@@ -10,9 +10,9 @@ import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.EntryBatch;
 import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.LogEntry;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.message.Message;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -90,7 +90,7 @@ class ReplicationTest {
         group.getNode(1).deleteStoredEntries();
         group.healLinks();
         group.waitUntil(() -> group.getNode(3).fetchSourceId == 1);
-        LogPoint point = group.getReplica(1).getAppliedPoint();
+        RecoveryPoint point = group.getReplica(1).getAppliedPoint();
         group.commitValue(3);
 
         group.getReplica(3).installCheckpoint(point, group.nowNanos);

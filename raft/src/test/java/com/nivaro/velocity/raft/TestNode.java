@@ -3,9 +3,9 @@ package com.nivaro.velocity.raft;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.log.LogEntry;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -48,11 +48,11 @@ public final class TestNode implements RaftHost, LogStorage {
     }
 
     public void start(RecoveredLog.Condition condition) {
-        start(condition, LogPoint.EMPTY);
+        start(condition, RecoveryPoint.EMPTY);
     }
 
     /** Starts a new process, which loses the unsynced writes of the last. */
-    public void start(RecoveredLog.Condition condition, LogPoint checkpoint) {
+    public void start(RecoveredLog.Condition condition, RecoveryPoint checkpoint) {
         unsyncedWrites.clear();
         pendingReads.clear();
         appliedValues.clear();

@@ -13,7 +13,7 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
@@ -129,14 +129,14 @@ public final class DiskFailureTest {
                 RecordGeneration records = new RecordGeneration(1)) {
             try (PartitionStore store = storage.openPartition(0)) {
                 store.writeCheckpoint(
-                        new LogPoint(1, 1, new byte[0]),
+                        new RecoveryPoint(1, 1, new byte[0]),
                         new CheckpointCut(records, List.of(), 0, 0, () -> new byte[0]));
             }
             NodeConfig config = NodeConfig.load(cluster.getConfigFile(1));
             Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, config.schema(), storage, List.of(0));
             checkpoints.states().values().forEach(restored -> restored.state().close());
             assertThat(checkpoints.partitions().get(0).store().wasDamaged()).isTrue();
-            assertThat(checkpoints.states().get(0).point()).isEqualTo(LogPoint.EMPTY);
+            assertThat(checkpoints.states().get(0).point()).isEqualTo(RecoveryPoint.EMPTY);
         }
     }
 

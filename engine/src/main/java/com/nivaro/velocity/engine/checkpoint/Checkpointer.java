@@ -9,7 +9,7 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.raft.RaftReplica;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public final class Checkpointer {
 
     private record Waiter(long index, Request request) {}
 
-    private record FrozenCheckpoint(LogPoint point, CheckpointCut cut) {}
+    private record FrozenCheckpoint(RecoveryPoint point, CheckpointCut cut) {}
 
     private final ShardContext context;
     private final RaftReplica raft;
@@ -137,7 +137,7 @@ public final class Checkpointer {
         nextCheckpointNanos = nowNanos + (long) (options.checkpointIntervalNanos() * fraction);
     }
 
-    private void completeCheckpoint(LogPoint point) {
+    private void completeCheckpoint(RecoveryPoint point) {
         state.completeCheckpoint();
         checkpointIndex = point.index();
         running = false;

@@ -6,8 +6,8 @@ import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -57,7 +57,7 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
-    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
+    public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
         storage.writeCheckpoint(point, cut, trackWork(callback));
     }
 

@@ -2,8 +2,8 @@ package com.nivaro.velocity.engine.host;
 
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +25,7 @@ public interface PartitionStorage {
     void scanRecords(RecordScan scan, Consumer<Boolean> callback);
 
     /** Installs {@code cut} durably, and reports whether it succeeded. */
-    void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback);
+    void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback);
 
     /**
      * Replaces this replica's checkpoint, durably, by one of {@code sourceNodeId} at {@code minimumIndex} or later. On

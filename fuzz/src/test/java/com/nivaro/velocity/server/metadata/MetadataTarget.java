@@ -14,7 +14,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.List;
 import java.util.Map;
 
@@ -41,7 +41,7 @@ public final class MetadataTarget implements FuzzTarget {
         new MetadataCommand.CancelMoves().write(steps.writeByte(NodeAddress.NO_NODE));
         new MetadataCommand.RemoveNodes(List.of(1)).write(steps.writeByte(NodeAddress.NO_NODE));
         ByteWriter snapshot = new ByteWriter().writeBoolean(true);
-        new MetadataSnapshot(LogPoint.EMPTY, INITIAL_STATE).write(snapshot);
+        new MetadataSnapshot(RecoveryPoint.EMPTY, INITIAL_STATE).write(snapshot);
         return List.of(steps.toByteArray(), snapshot.toByteArray());
     }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -33,7 +33,7 @@ public final class ManifestTarget implements FuzzTarget {
                         2,
                         List.of(new Manifest.WindowSegment(3, 1000)),
                         List.of(new FilterStage(8, 10, 1, 5, List.of(2L))),
-                        new StoredCheckpoint(new LogPoint(7, 1, new byte[3]), new byte[5]),
+                        new StoredCheckpoint(new RecoveryPoint(7, 1, new byte[3]), new byte[5]),
                         2000)
                 .writeTo(directory, pacer);
         ByteWriter content = new ByteWriter();

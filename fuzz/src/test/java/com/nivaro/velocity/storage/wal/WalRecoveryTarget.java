@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.fuzz.FuzzTarget;
 import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -27,7 +28,7 @@ public final class WalRecoveryTarget implements FuzzTarget {
     private static final int WRONG_BODY_LENGTH = 4;
     private static final int HUGE_INDEX = 8;
     private static final long SALT = 1;
-    private static final CheckpointPosition CHECKPOINT = new CheckpointPosition(2, 1);
+    private static final LogPosition CHECKPOINT = new LogPosition(2, 1);
 
     private final Path segmentPath;
     private final MarkerFile marker;

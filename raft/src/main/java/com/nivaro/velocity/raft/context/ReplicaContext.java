@@ -4,10 +4,10 @@ import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
 import com.nivaro.velocity.raft.log.ConfigurationHistory;
 import com.nivaro.velocity.raft.log.HardState;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.log.WriteTracker;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -62,7 +62,7 @@ public final class ReplicaContext {
     public ReplicaContext(
             int nodeId,
             Membership membership,
-            LogPoint checkpoint,
+            RecoveryPoint checkpoint,
             RecoveredLog recovered,
             LogStorage storage,
             RaftHost host,

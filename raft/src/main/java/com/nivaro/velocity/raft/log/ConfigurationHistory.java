@@ -35,7 +35,7 @@ public final class ConfigurationHistory {
         return Objects.requireNonNull(configurationByIndex.floorEntry(index)).getValue();
     }
 
-    void startAt(LogPoint point) {
+    void startAt(RecoveryPoint point) {
         byte[] encoded = point.configuration();
         configurationByIndex.clear();
         configurationByIndex.put(

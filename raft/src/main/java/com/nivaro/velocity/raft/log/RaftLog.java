@@ -48,7 +48,7 @@ public final class RaftLog {
     private long tailBytes;
 
     public RaftLog(
-            LogPoint checkpoint,
+            RecoveryPoint checkpoint,
             List<LogEntry> recovered,
             ConfigurationHistory configurations,
             LogStorage storage,
@@ -200,7 +200,7 @@ public final class RaftLog {
     }
 
     /** Continues from a peer's checkpoint. Entries that follow it are kept: they may have been acknowledged. */
-    public void installCheckpoint(LogPoint point) {
+    public void installCheckpoint(RecoveryPoint point) {
         if (point.index() < appliedIndex) {
             throw new IllegalStateException(
                     "checkpoint index=%d is before appliedIndex=%d".formatted(point.index(), appliedIndex));
@@ -216,7 +216,7 @@ public final class RaftLog {
         }
     }
 
-    private void startAt(LogPoint point) {
+    private void startAt(RecoveryPoint point) {
         entries = new LogEntry[INITIAL_CAPACITY];
         writeSequences = new long[INITIAL_CAPACITY];
         baseIndex = point.index();

@@ -11,10 +11,10 @@ import com.nivaro.velocity.raft.log.ConfigurationHistory;
 import com.nivaro.velocity.raft.log.EntryBatch;
 import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.LogEntry;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.log.RecoveredLog;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.log.WriteTracker;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -82,7 +82,12 @@ class MembershipTest {
         Membership membership = Membership.createInitial(PAIR, 1);
         LogEntry joint = new LogEntry(1, 1, ConfigurationEntries.encodePayload(new Configuration(5, ALL, PAIR)));
         RaftLog log = new RaftLog(
-                LogPoint.EMPTY, List.of(joint), new ConfigurationHistory(membership), storage, new WriteTracker(1), 0);
+                RecoveryPoint.EMPTY,
+                List.of(joint),
+                new ConfigurationHistory(membership),
+                storage,
+                new WriteTracker(1),
+                0);
         assertThat(log.configurations.getLatest().getVoterIds()).isEqualTo(ALL_IDS);
 
         log.merge(new EntryBatch(LogPosition.START, List.of(new LogEntry(1, 2, new byte[] {EntryType.EPOCH_START}))));

@@ -3,14 +3,14 @@ package com.nivaro.velocity.server.creation;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.raft.FoundingReplicas;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogPosition;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.storage.file.Directories;
-import com.nivaro.velocity.storage.wal.CheckpointPosition;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -46,7 +46,7 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
         if (isPrepared()) {
             initializeLog(state.layout());
         }
-        MetadataSnapshot snapshot = new MetadataSnapshot(LogPoint.EMPTY, state);
+        MetadataSnapshot snapshot = new MetadataSnapshot(RecoveryPoint.EMPTY, state);
         new MetadataFile(directory.getMetadataFile()).writeSnapshot(snapshot);
         finishFounding();
         return snapshot;
@@ -60,10 +60,10 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
     }
 
     private void initializeLog(ClusterLayout layout) throws IOException {
-        Map<Integer, CheckpointPosition> positions = layout.streamGroups()
+        Map<Integer, LogPosition> positions = layout.streamGroups()
                 .filter(group -> layout.hasReplica(group, config.nodeId()))
                 .boxed()
-                .collect(Collectors.toMap(group -> group, _ -> CheckpointPosition.NONE));
+                .collect(Collectors.toMap(group -> group, _ -> LogPosition.START));
         try (WriteAheadLog log = NodeRecovery.openLog(config, directory.getLogDirectory(), positions)) {
             ShardLog shard = log.openShard(Runnable::run, () -> {});
             for (int group : positions.keySet()) {

@@ -6,7 +6,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.quorum.Membership;
 import com.nivaro.velocity.server.metadata.MetadataMessenger.MessageType;
 import java.util.concurrent.TimeUnit;
@@ -27,12 +27,12 @@ final class MetadataReplica implements RaftHost {
     private boolean awaitsSnapshot;
     private long fetchDeadlineNanos;
     /** The point of a peer's snapshot, until the local copy that records it is durable. */
-    private @Nullable LogPoint fetchedPoint;
+    private @Nullable RecoveryPoint fetchedPoint;
 
     MetadataReplica(
             int nodeId,
             Membership membership,
-            LogPoint checkpoint,
+            RecoveryPoint checkpoint,
             MetadataHost.OpenedLog log,
             MetadataMessenger messenger,
             CommandQueue commands,
@@ -68,11 +68,11 @@ final class MetadataReplica implements RaftHost {
     }
 
     /** Returns the point to store with the node's state. */
-    LogPoint getCheckpointPoint() {
+    RecoveryPoint getCheckpointPoint() {
         if (fetchedPoint != null) {
             return fetchedPoint;
         }
-        return raft.getAppliedIndex() == 0 ? LogPoint.EMPTY : raft.getAppliedPoint();
+        return raft.getAppliedIndex() == 0 ? RecoveryPoint.EMPTY : raft.getAppliedPoint();
     }
 
     long getCheckpointIndex() {

@@ -10,7 +10,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.RaftReplica;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.raft.quorum.Membership;
 import com.nivaro.velocity.server.metadata.MetadataMessenger.MessageType;
 import java.util.ArrayList;
@@ -201,7 +201,7 @@ public final class MetadataService {
                 && (hasNewEntries || state.version() > durableSnapshot.state().version())) {
             isStoring = true;
             MetadataSnapshot snapshot = new MetadataSnapshot(
-                    keptReplica == null ? LogPoint.EMPTY : keptReplica.getCheckpointPoint(), state);
+                    keptReplica == null ? RecoveryPoint.EMPTY : keptReplica.getCheckpointPoint(), state);
             host.storeSnapshot(snapshot, () -> onSnapshotDurable(snapshot));
         }
     }

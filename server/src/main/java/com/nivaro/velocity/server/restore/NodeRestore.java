@@ -8,7 +8,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RestoredReplicas;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackgroundTasks;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import com.nivaro.velocity.server.backup.BackupSummary;
@@ -170,14 +170,14 @@ public final class NodeRestore {
                 new StoredPartition(partition, catalog.getPartitionCount(), schema, storage.openPartition(partition));
         source.restoreCheckpoint(catalog, partition, stored.store());
         RestoredCheckpoint checkpoint = stored.restoreCheckpoint();
-        LogPoint point = checkpoint.point();
+        RecoveryPoint point = checkpoint.point();
         try (PartitionState state = checkpoint.state()) {
             var replay = new BackupEntries.Replay(state, point.index());
             source.readEntries(catalog, partition, replay::replayChunk);
             replay.markRestored(catalog.clusterId(), catalog.cutTime().toEpochMilli());
             // The empty configuration replaces the members of the old cluster by the initial voters of the new one.
-            var restoredPoint = new LogPoint(
-                    point.index() + 1, Math.max(point.epoch(), state.getEpoch()), LogPoint.EMPTY.configuration());
+            var restoredPoint = new RecoveryPoint(
+                    point.index() + 1, Math.max(point.epoch(), state.getEpoch()), RecoveryPoint.EMPTY.configuration());
             stored.store().writeCheckpoint(restoredPoint, state.beginCheckpoint());
         }
         return stored;
@@ -190,7 +190,7 @@ public final class NodeRestore {
         UUID incarnation = isIdNew ? configured.getClusterId() : UUID.randomUUID();
         var layout = new ClusterLayout(incarnation, configured.getPartitionCount(), configured.getNodes());
         var metadata = new MetadataSnapshot(
-                LogPoint.EMPTY,
+                RecoveryPoint.EMPTY,
                 MetadataState.createInitial(layout, config.schemaText())
                         .withSchemas(settings.schemas())
                         .withInitialMembersChecksum(incarnation.hashCode()));

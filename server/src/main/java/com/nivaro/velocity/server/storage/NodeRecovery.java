@@ -3,13 +3,13 @@ package com.nivaro.velocity.server.storage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
-import com.nivaro.velocity.storage.wal.CheckpointPosition;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.WalOptions;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
@@ -57,21 +57,20 @@ public final class NodeRecovery {
 
     public static WriteAheadLog openLog(
             NodeConfig config, Path directory, Checkpoints checkpoints, MetadataSnapshot metadata) throws IOException {
-        Map<Integer, CheckpointPosition> positions = new HashMap<>();
+        Map<Integer, LogPosition> positions = new HashMap<>();
         checkpoints
                 .partitions()
                 .forEach((partition, stored) -> positions.put(partition, stored.getCheckpointPosition()));
         if (metadata.state().layout().hasReplica(ClusterLayout.METADATA_PARTITION, config.nodeId())) {
             positions.put(
                     ClusterLayout.METADATA_PARTITION,
-                    new CheckpointPosition(
-                            metadata.point().index(), metadata.point().epoch()));
+                    new LogPosition(metadata.point().index(), metadata.point().epoch()));
         }
         return openLog(config, directory, positions);
     }
 
     /** Opens the log of the groups in {@code positions}, which holds the position of each one's checkpoint. */
-    public static WriteAheadLog openLog(NodeConfig config, Path directory, Map<Integer, CheckpointPosition> positions)
+    public static WriteAheadLog openLog(NodeConfig config, Path directory, Map<Integer, LogPosition> positions)
             throws IOException {
         WalOptions options = new WalOptions(
                 directory,

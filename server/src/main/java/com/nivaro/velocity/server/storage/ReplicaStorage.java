@@ -6,8 +6,8 @@ import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
 import java.io.IOException;
 import java.time.Duration;
@@ -111,7 +111,7 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     @Override
-    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
+    public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
         threads.checkpointPool.execute(() -> {
             boolean isDurable = tryRun(Work.CHECKPOINT, () -> stored.store().writeCheckpoint(point, cut));
             if (isDurable) {

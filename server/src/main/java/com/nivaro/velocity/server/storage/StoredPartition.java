@@ -4,10 +4,10 @@ import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.LogPosition;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
-import com.nivaro.velocity.storage.wal.CheckpointPosition;
 import java.io.IOException;
 import java.security.SecureRandom;
 
@@ -15,12 +15,11 @@ import java.security.SecureRandom;
 public record StoredPartition(int partition, int partitionCount, Schema schema, PartitionStore store) {
     private static final SecureRandom RANDOM = new SecureRandom();
 
-    public CheckpointPosition getCheckpointPosition() {
+    public LogPosition getCheckpointPosition() {
         StoredCheckpoint checkpoint = store.getCheckpoint();
         return checkpoint == null
-                ? CheckpointPosition.NONE
-                : new CheckpointPosition(
-                        checkpoint.point().index(), checkpoint.point().epoch());
+                ? LogPosition.START
+                : new LogPosition(checkpoint.point().index(), checkpoint.point().epoch());
     }
 
     /** Builds the state as of the last checkpoint. Blocks. */
@@ -46,6 +45,6 @@ public record StoredPartition(int partition, int partitionCount, Schema schema, 
             state.close();
             throw failure;
         }
-        return new RestoredCheckpoint(checkpoint == null ? LogPoint.EMPTY : checkpoint.point(), state);
+        return new RestoredCheckpoint(checkpoint == null ? RecoveryPoint.EMPTY : checkpoint.point(), state);
     }
 }

@@ -12,7 +12,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -147,7 +147,7 @@ class MetadataServiceTest {
             MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 6, NODES), "");
             for (NodeAddress node : NODES) {
                 nodes.add(new SimulatedMetadataNode(
-                        node.id(), new MetadataSnapshot(LogPoint.EMPTY, state), this::recordCommittedState));
+                        node.id(), new MetadataSnapshot(RecoveryPoint.EMPTY, state), this::recordCommittedState));
                 nodes.getLast().start(random.nextLong(), 0);
             }
         }

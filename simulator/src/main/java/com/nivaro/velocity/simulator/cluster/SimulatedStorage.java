@@ -8,8 +8,8 @@ import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.LogEntry;
-import com.nivaro.velocity.raft.log.LogPoint;
 import com.nivaro.velocity.raft.log.LogStorage;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -132,7 +132,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     @Override
-    public void writeCheckpoint(LogPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
+    public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
         runInBackground(20 * MILLISECOND + disk.getExtraSyncNanos(), () -> {
             if (drawFailure()) {
                 return () -> callback.accept(false);

@@ -5,7 +5,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.state.CheckpointCut;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
 
 /** An installed checkpoint. Immutable, so that disks and backups can share it. */
 record StoredCheckpoint(
-        LogPoint point, byte @Nullable [] metadata, Map<ByteBuffer, byte[]> records, List<WindowSegment> segments) {
-    static final StoredCheckpoint EMPTY = new StoredCheckpoint(LogPoint.EMPTY, null, Map.of(), List.of());
+        RecoveryPoint point,
+        byte @Nullable [] metadata,
+        Map<ByteBuffer, byte[]> records,
+        List<WindowSegment> segments) {
+    static final StoredCheckpoint EMPTY = new StoredCheckpoint(RecoveryPoint.EMPTY, null, Map.of(), List.of());
 
     /** The window inputs of one cut. */
     record WindowSegment(List<byte[]> chunks, long expiryTime) {}
 
-    StoredCheckpoint addCut(LogPoint newPoint, CheckpointCut cut) {
+    StoredCheckpoint addCut(RecoveryPoint newPoint, CheckpointCut cut) {
         Map<ByteBuffer, byte[]> newRecords = new HashMap<>(records);
         RecordCursor cursor = cut.records().sortRecords();
         while (cursor.moveToNext()) {

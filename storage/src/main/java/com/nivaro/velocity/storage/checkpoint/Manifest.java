@@ -4,7 +4,7 @@ import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
@@ -81,7 +81,7 @@ record Manifest(
         out.writeList(filterStages, FilterStage::writeTo);
         out.writeBoolean(checkpoint != null);
         if (checkpoint != null) {
-            LogPoint point = checkpoint.point();
+            RecoveryPoint point = checkpoint.point();
             out.writeVarLong(point.index()).writeVarLong(point.epoch()).writeSizedBytes(point.configuration());
             out.writeSizedBytes(checkpoint.metadata());
         }
@@ -126,7 +126,7 @@ record Manifest(
     }
 
     private static StoredCheckpoint readCheckpoint(ByteReader in) {
-        var point = new LogPoint(in.readVarLong(), in.readVarLong(), in.readSizedBytes());
+        var point = new RecoveryPoint(in.readVarLong(), in.readVarLong(), in.readSizedBytes());
         return new StoredCheckpoint(point, in.readSizedBytes());
     }
 }

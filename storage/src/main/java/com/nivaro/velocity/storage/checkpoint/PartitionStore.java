@@ -4,7 +4,7 @@ import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.DiskReserve;
@@ -159,7 +159,7 @@ public final class PartitionStore implements AutoCloseable {
      * Adds {@code cut}, which holds the changes since the previous checkpoint, atomically and durably. Does nothing if
      * the store is already at or beyond {@code point}, as it is after a newer checkpoint was received.
      */
-    public void writeCheckpoint(LogPoint point, CheckpointCut cut) throws IOException {
+    public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut) throws IOException {
         callWithLock(updateLock, current -> {
             completeCheckpoint(current);
             if (point.index() > manifest.getIndex()) {

@@ -2,7 +2,7 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.state.CheckpointCut;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -101,7 +101,7 @@ final class StoreDirectory implements AutoCloseable {
     }
 
     /** Writes the files of a checkpoint durably, without making them visible, and returns the manifest to commit. */
-    Manifest prepareCheckpoint(Manifest previous, LogPoint point, CheckpointCut cut) throws IOException {
+    Manifest prepareCheckpoint(Manifest previous, RecoveryPoint point, CheckpointCut cut) throws IOException {
         long sequence = previous.sequence() + 1;
         long recordSequence = previous.recordSequence();
         List<FilterStage> filterStages = previous.filterStages();

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 
 /** The log position of a checkpoint and the metadata of its cut. */
-public record StoredCheckpoint(LogPoint point, byte[] metadata) {}
+public record StoredCheckpoint(RecoveryPoint point, byte[] metadata) {}

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
+import com.nivaro.velocity.raft.log.LogPosition;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -62,7 +63,7 @@ final class PartitionIndex {
     }
 
     /** Discards every entry, and returns false, if the log ends before {@code checkpoint} or conflicts with it. */
-    synchronized boolean alignWithCheckpoint(CheckpointPosition checkpoint) {
+    synchronized boolean alignWithCheckpoint(LogPosition checkpoint) {
         boolean aligned = epochs.contains(checkpoint.index(), checkpoint.epoch());
         if (!aligned) {
             moveEnd(checkpoint.index(), checkpoint.epoch());

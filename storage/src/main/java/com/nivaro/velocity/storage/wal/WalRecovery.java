@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.wal;
 
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveredLog.Condition;
 import com.nivaro.velocity.storage.file.DirectFiles;
@@ -30,12 +31,12 @@ final class WalRecovery {
     private static final int READ_AHEAD_BYTES = 2 << 20;
 
     private static final class PartitionScan {
-        final CheckpointPosition checkpoint;
+        final LogPosition checkpoint;
         final PartitionIndex index;
         final List<LogEntry> entries = new ArrayList<>();
         boolean hasGap;
 
-        PartitionScan(int partition, CheckpointPosition checkpoint) {
+        PartitionScan(int partition, LogPosition checkpoint) {
             this.checkpoint = checkpoint;
             index = new PartitionIndex(partition, checkpoint.index());
         }
@@ -46,7 +47,7 @@ final class WalRecovery {
     private @Nullable GroupHeader lastGroup;
     private boolean damagedAfterPreamble;
 
-    WalRecovery(Map<Integer, CheckpointPosition> checkpoints) {
+    WalRecovery(Map<Integer, LogPosition> checkpoints) {
         checkpoints.forEach((partition, checkpoint) -> scans.put(partition, new PartitionScan(partition, checkpoint)));
     }
 

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -35,9 +36,7 @@ public final class WriteAheadLog implements AutoCloseable {
     }
 
     private WriteAheadLog(
-            WalOptions options,
-            Map<Integer, CheckpointPosition> checkpoints,
-            Thread.UncaughtExceptionHandler failureHandler)
+            WalOptions options, Map<Integer, LogPosition> checkpoints, Thread.UncaughtExceptionHandler failureHandler)
             throws IOException {
         SegmentPool pool = new SegmentPool(options);
         WalRecovery recovery = new WalRecovery(checkpoints);
@@ -67,9 +66,7 @@ public final class WriteAheadLog implements AutoCloseable {
      * @param failureHandler told of a failed write or fsync, after which no write becomes durable; it must stop the node
      */
     public static WriteAheadLog open(
-            WalOptions options,
-            Map<Integer, CheckpointPosition> checkpoints,
-            Thread.UncaughtExceptionHandler failureHandler)
+            WalOptions options, Map<Integer, LogPosition> checkpoints, Thread.UncaughtExceptionHandler failureHandler)
             throws IOException {
         WriteAheadLog log = new WriteAheadLog(options, checkpoints, failureHandler);
         startTask(log.writerThread, log.commitLoop::runLoop);

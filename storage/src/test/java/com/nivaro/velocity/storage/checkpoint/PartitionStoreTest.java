@@ -7,7 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
@@ -56,7 +56,8 @@ class PartitionStoreTest {
         byte[] metadata = new byte[3 << 20];
         try (var fixture = new StoreFixture(directory, 0);
                 var records = new RecordGeneration(1)) {
-            fixture.store.writeCheckpoint(LogPoint.EMPTY, new CheckpointCut(records, chunks, 10, 9, () -> metadata));
+            fixture.store.writeCheckpoint(
+                    RecoveryPoint.EMPTY, new CheckpointCut(records, chunks, 10, 9, () -> metadata));
             fixture.reopenStore();
             List<byte[]> replayed = new ArrayList<>();
             fixture.store.replayWindowChunks(replayed::add);

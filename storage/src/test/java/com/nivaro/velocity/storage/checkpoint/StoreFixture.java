@@ -7,7 +7,7 @@ import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.raft.log.LogPoint;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -95,7 +95,7 @@ final class StoreFixture implements AutoCloseable {
             }
             records.put(SHARED_KEY, 0, 1, value, 0, value.length);
             var cut = new CheckpointCut(records, List.of(value), index + WINDOW_COUNT, index, () -> value, expiry);
-            store.writeCheckpoint(new LogPoint(index, index + 7, value), cut);
+            store.writeCheckpoint(new RecoveryPoint(index, index + 7, value), cut);
         }
     }
 

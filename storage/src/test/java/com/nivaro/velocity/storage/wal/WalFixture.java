@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.storage.file.DirectFiles;
@@ -31,8 +32,7 @@ final class WalFixture implements AutoCloseable {
 
     final Path directory;
     final Path markerPath;
-    final Map<Integer, CheckpointPosition> checkpoints =
-            new HashMap<>(Map.of(0, CheckpointPosition.NONE, 1, CheckpointPosition.NONE));
+    final Map<Integer, LogPosition> checkpoints = new HashMap<>(Map.of(0, LogPosition.START, 1, LogPosition.START));
     final List<Throwable> failures = new CopyOnWriteArrayList<>();
     final List<LogStorage> logs = new ArrayList<>();
     final List<RecoveredLog> recovered = new ArrayList<>();
@@ -120,7 +120,7 @@ final class WalFixture implements AutoCloseable {
     }
 
     void checkpoint(int partition, long index, long epoch, long peerNeededIndex) {
-        checkpoints.put(partition, new CheckpointPosition(index, epoch));
+        checkpoints.put(partition, new LogPosition(index, epoch));
         logs.get(partition).releaseEntries(index, peerNeededIndex);
     }
 

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveredLog.Condition;
 import java.io.IOException;
@@ -286,7 +287,7 @@ final class WriteAheadLogTest {
         wal.appendEntries(0, 1, 40, 1);
         wal.checkpoint(0, 40, 1, Long.MAX_VALUE);
         waitUntil(() -> wal.findSegmentPath(1) == null);
-        wal.checkpoints.put(1, CheckpointPosition.NONE);
+        wal.checkpoints.put(1, LogPosition.START);
         wal.restart();
         assertConditions(Condition.VERIFIED, Condition.LOST);
         assertThat(wal.recovered.get(1).entries()).isEmpty();
@@ -295,7 +296,7 @@ final class WriteAheadLogTest {
     @Test
     void discardsLogThatConflictsWithInstalledCheckpoint() throws IOException {
         wal.appendEntries(0, 1, 10, 1);
-        wal.checkpoints.put(0, new CheckpointPosition(6, 2));
+        wal.checkpoints.put(0, new LogPosition(6, 2));
         wal.restart();
         assertConditions(Condition.VERIFIED, Condition.VERIFIED);
         assertThat(wal.recovered.get(0).entries()).isEmpty();
@@ -308,7 +309,7 @@ final class WriteAheadLogTest {
     void continuesFromResetPosition() throws IOException {
         wal.appendEntries(0, 1, 3, 1);
         wal.logs.get(0).resetLog(500, 4);
-        wal.checkpoints.put(0, new CheckpointPosition(500, 4));
+        wal.checkpoints.put(0, new LogPosition(500, 4));
         wal.appendEntries(0, 501, 502, 5);
         assertThat(wal.readEntries(0, 1, 1 << 20)).isEmpty();
         wal.restart();

@@ -5,7 +5,7 @@ package com.nivaro.velocity.raft.log;
  *
  * @param configuration the voters as of that entry, in a versioned format; empty means those of the cluster map
  */
-public record LogPoint(long index, long epoch, byte[] configuration) {
+public record RecoveryPoint(long index, long epoch, byte[] configuration) {
     /** The point before the first entry. */
-    public static final LogPoint EMPTY = new LogPoint(0, 0, new byte[0]);
+    public static final RecoveryPoint EMPTY = new RecoveryPoint(0, 0, new byte[0]);
 }
