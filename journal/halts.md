@@ -73,7 +73,7 @@ a secondary key, so merchant reads failed too.
 - Deltas may use half of the base reserve, and an eighth above the memory budget. The progress report does not wait for them in a shortage.
 - The reserve includes the largest partition, since a purge writes a copy of it. A failed purge is repeated after 20 times its duration, not after 10 minutes.
 - With only that, the reproducer passed, but checkpoints took the free space down to 1 to 11 MiB and failed, and a purge starts only after one succeeds.
-  Changes that are not yet checkpointed now count as used, estimated as the smaller of the native memory and the log.
+  Changes that are not yet checkpointed now count as used, estimated as the smaller of the native memory and the log. The next run stopped with 94 MiB free, and merchant reads were answered.
 - The metadata file has a reserve file of its own, for a disk that another program fills.
 - Key filters stop growing at half of the budget, and overfill their last stage. This needs no new format. With a budget of 48 MiB and 600 MiB of state, an idle
   node held 30 MiB and accepted 100 of 100 appends.
