@@ -33,7 +33,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- Records carry encoded byte arrays that are never compared or copied; Netty reports failures to its pipeline. -->
-    <errorprone.options>-Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
+    <errorprone.options>-Xep:DefaultLocale:ERROR -Xep:ArrayRecordComponent:OFF -Xep:FutureReturnValueIgnored:OFF</errorprone.options>
   </properties>
 
   <dependencyManagement>

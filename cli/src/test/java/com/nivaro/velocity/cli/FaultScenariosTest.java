@@ -180,7 +180,7 @@ class FaultScenariosTest {
                     localClient.decideAsync(
                             STREAM, createRefund("cut-java", card).withTimeout(REFUSAL_TIMEOUT)));
             String event = """
-                    {"id": "refused", "fields": {"card": "%s", "merchant": "shop", "amount": %d}}""".formatted(card, AMOUNT);
+                    {"id": "refused", "fields": {"card": "%s", "merchant": "shop", "amount": %s}}""".formatted(card, AMOUNT);
             var httpAnswers = List.of(
                     cluster.sendGet(node, readPath + "?timeout_ms=300"),
                     cluster.sendGet(node, readPath + "?timeout_ms=300&max_staleness_ms=" + boundMillis),
@@ -346,6 +346,6 @@ class FaultScenariosTest {
 
     private static String formatRefund(String card) {
         return """
-                {"key": "%s", "event_id": "charge", "parameters": {"amount": %d}}""".formatted(card, AMOUNT);
+                {"key": "%s", "event_id": "charge", "parameters": {"amount": %s}}""".formatted(card, AMOUNT);
     }
 }

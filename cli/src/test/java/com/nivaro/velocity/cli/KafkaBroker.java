@@ -24,8 +24,8 @@ record KafkaBroker(Process process, int port) implements AutoCloseable {
                 node.id=0
                 controller.listener.names=CONTROLLER
                 listener.security.protocol.map=SASL_PLAINTEXT:SASL_PLAINTEXT,CONTROLLER:PLAINTEXT
-                controller.quorum.voters=0@127.0.0.1:%2$d
-                listeners=SASL_PLAINTEXT://127.0.0.1:%1$d,CONTROLLER://127.0.0.1:%2$d
+                controller.quorum.voters=0@127.0.0.1:%2$s
+                listeners=SASL_PLAINTEXT://127.0.0.1:%1$s,CONTROLLER://127.0.0.1:%2$s
                 inter.broker.listener.name=SASL_PLAINTEXT
                 sasl.enabled.mechanisms=PLAIN
                 sasl.mechanism.inter.broker.protocol=PLAIN

@@ -71,7 +71,7 @@ final class KafkaConnectorTest {
     private record Connector(Process process, int metricsPort, Path logFile) {
         /** Returns the sum of the samples that start with {@code prefix}, or -1 if there is none. */
         double sumMetric(String prefix) {
-            try (InputStream body = URI.create("http://127.0.0.1:%d/metrics".formatted(metricsPort))
+            try (InputStream body = URI.create("http://127.0.0.1:%s/metrics".formatted(metricsPort))
                     .toURL()
                     .openStream()) {
                 return new String(body.readAllBytes(), UTF_8)
@@ -148,7 +148,7 @@ final class KafkaConnectorTest {
                         "no lag on any partition",
                         () -> IntStream.range(0, PARTITION_COUNT)
                                 .allMatch(partition ->
-                                        second.sumMetric("lag_records{partition=\"%d\"".formatted(partition)) == 0));
+                                        second.sumMetric("lag_records{partition=\"%s\"".formatted(partition)) == 0));
                 second.stopGracefully();
                 assertAggregates(client);
             }
@@ -295,7 +295,7 @@ final class KafkaConnectorTest {
     }
 
     private static String createValue(int card, int amount) {
-        return "{\"card\": \"card-%d\", \"tags\": [1], \"payment\": {\"cents\": %d}}".formatted(card, amount);
+        return "{\"card\": \"card-%s\", \"tags\": [1], \"payment\": {\"cents\": %s}}".formatted(card, amount);
     }
 
     private static long countEvents(VelocityClient client) {
@@ -304,7 +304,7 @@ final class KafkaConnectorTest {
 
     private Connector startConnector(KafkaBroker broker) throws IOException {
         Path propertiesFile = Files.writeString(
-                directory.resolve("client-%d.properties".formatted(connectors.size())),
+                directory.resolve("client-%s.properties".formatted(connectors.size())),
                 broker
                         .createClientConfig(Map.of("session.timeout.ms", 6_000, "heartbeat.interval.ms", 500))
                         .entrySet()
@@ -321,7 +321,7 @@ final class KafkaConnectorTest {
                 "--metrics-address=127.0.0.1:" + metricsPort,
                 "--kafka-properties=" + propertiesFile,
                 "--servers=" + new LocalCluster(directory.resolve("cluster")).getServers()));
-        Path logFile = directory.resolve("connector-%d.log".formatted(connectors.size()));
+        Path logFile = directory.resolve("connector-%s.log".formatted(connectors.size()));
         connectors.add(new Connector(KafkaBroker.startProcess(command, logFile), metricsPort, logFile));
         return connectors.getLast();
     }

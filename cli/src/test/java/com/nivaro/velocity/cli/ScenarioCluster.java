@@ -134,7 +134,7 @@ final class ScenarioCluster implements AutoCloseable {
             ownerId[0] = status.partitions().get(getLayout().findPartition(key)).ownerNodeId();
             return ownerId[0] != NodeAddress.NO_NODE && condition.test(ownerId[0]);
         });
-        assertThat(isFound).as("the last owner was node %d", ownerId[0]).isTrue();
+        assertThat(isFound).as("the last owner was node %s", ownerId[0]).isTrue();
         return getLayout().getNode(ownerId[0]);
     }
 

@@ -31,7 +31,7 @@ public final class Aggregates {
         int count = reader.readCount();
         if (count > namesById.size()) {
             throw new MalformedDataException(
-                    "answer has %d aggregates, expected %d".formatted(count, namesById.size()));
+                    "answer has %s aggregates, expected %s".formatted(count, namesById.size()));
         }
         @Nullable Object[] values = new Object[count];
         boolean hasMarkedValue = false;

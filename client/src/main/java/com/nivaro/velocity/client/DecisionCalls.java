@@ -172,7 +172,7 @@ final class DecisionCalls {
             ClusterMetadata cluster, StreamCodec stream, boolean replayed, ByteReader answer, int partition) {
         return readOutcome(cluster, stream, replayed, answer, partition)
                 .orElseThrow(() -> new MalformedDataException(
-                        "the outcome does not belong to stream id=%d".formatted(stream.getId())));
+                        "the outcome does not belong to stream id=%s".formatted(stream.getId())));
     }
 
     /** Returns nothing if the outcome belongs to another stream. */

@@ -151,7 +151,7 @@ final class EventCalls {
         if (body.getSize() > Limits.MAX_EVENT_BYTES) {
             throw new VelocityException(
                     ErrorCode.TOO_LARGE,
-                    "the %s has %d bytes, above the limit of %d"
+                    "the %s has %s bytes, above the limit of %s"
                             .formatted(description, body.getSize(), Limits.MAX_EVENT_BYTES));
         }
     }

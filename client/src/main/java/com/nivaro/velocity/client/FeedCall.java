@@ -31,7 +31,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         if (limit < 1 || limit > VelocityClient.MAX_OUTCOME_PAGE_SIZE) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
-                    "limit=%d is outside 1 to %d".formatted(limit, VelocityClient.MAX_OUTCOME_PAGE_SIZE));
+                    "limit=%s is outside 1 to %s".formatted(limit, VelocityClient.MAX_OUTCOME_PAGE_SIZE));
         }
         OutcomeCursor cursor =
                 OutcomeCursor.parse(cursorText, streamName, call.cluster().getClusterId());

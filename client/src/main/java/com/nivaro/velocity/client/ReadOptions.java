@@ -37,7 +37,7 @@ public record ReadOptions(
         if (maxStalenessMillis < 0) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
-                    "max_staleness_ms=%d is below the minimum of 0".formatted(maxStalenessMillis));
+                    "max_staleness_ms=%s is below the minimum of 0".formatted(maxStalenessMillis));
         }
         maxStalenessMillis = Math.min(maxStalenessMillis, UNLIMITED_STALENESS_MILLIS);
     }

@@ -75,7 +75,7 @@ final class StatusMerger {
                     continue;
                 }
                 if (replica.partition() == ClusterLayout.METADATA_PARTITION) {
-                    problems.add("node %d, metadata group: %s".formatted(node.id(), replica.problem()));
+                    problems.add("node %s, metadata group: %s".formatted(node.id(), replica.problem()));
                 } else {
                     partitionsByProblem
                             .computeIfAbsent(replica.problem(), problem -> new TreeSet<>())
@@ -84,7 +84,7 @@ final class StatusMerger {
             }
         }
         partitionsByProblem.forEach((problem, partitions) ->
-                problems.add("node %d, partitions %s: %s".formatted(node.id(), partitions, problem)));
+                problems.add("node %s, partitions %s: %s".formatted(node.id(), partitions, problem)));
         problems.addAll(SecurityProblems.listProblems(node.id(), counters));
         problems.addAll(MoveProblems.listProblems(counters));
         nodes.add(describeNode(node, true, Collections.unmodifiableMap(counters)));

@@ -72,7 +72,7 @@ public final class VelocityClientBuilder {
         if (requestCount < 1 || requestCount > ClientOptions.MAX_IN_FLIGHT_LIMIT) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
-                    "maxInFlight=%d is outside 1 to %d".formatted(requestCount, ClientOptions.MAX_IN_FLIGHT_LIMIT));
+                    "maxInFlight=%s is outside 1 to %s".formatted(requestCount, ClientOptions.MAX_IN_FLIGHT_LIMIT));
         }
         maxInFlight = requestCount;
         return this;

@@ -36,7 +36,7 @@ class LayoutChangeTest extends FakeClusterFixture {
     @Test
     void returnsToItsSeedsWhenEveryKnownNodeIsGone() throws Exception {
         replaceClient(cluster.createBuilder()
-                .servers("127.0.0.1:%d,127.0.0.1:%d"
+                .servers("127.0.0.1:%s,127.0.0.1:%s"
                         .formatted(
                                 cluster.getNode(2).getAddress().port(),
                                 newNode.getAddress().port())));

@@ -75,7 +75,7 @@ final class ConnectorMetrics {
                     .buildAndStart();
         } catch (IOException exception) {
             throw new IOException(
-                    "cannot listen on --metrics-address %s:%d: %s"
+                    "cannot listen on --metrics-address %s:%s: %s"
                             .formatted(address.getHostString(), address.getPort(), exception.getMessage()),
                     exception);
         }

@@ -14,7 +14,7 @@ public record MockPaymentProvider(Path payoutDirectory) implements PaymentProvid
         Path payoutFile = Files.createDirectories(payoutDirectory).resolve(idempotencyKey.toString());
         try {
             Files.writeString(payoutFile, chargeId + " " + amountCents, StandardOpenOption.CREATE_NEW);
-            System.out.printf("provider: refunded %d of %s for %s%n", amountCents, chargeId, idempotencyKey);
+            System.out.printf("provider: refunded %s of %s for %s%n", amountCents, chargeId, idempotencyKey);
         } catch (FileAlreadyExistsException exception) {
             System.out.printf("provider: ignored a repetition of %s%n", idempotencyKey);
         }

@@ -125,7 +125,7 @@ public final class RefundService {
 
     private static void haltProcess(UUID decisionId, String chargeId, long amountCents) {
         System.out.printf(
-                "service: %s is approved; crashing before refunding %d of %s%n", decisionId, amountCents, chargeId);
+                "service: %s is approved; crashing before refunding %s of %s%n", decisionId, amountCents, chargeId);
         Runtime.getRuntime().halt(1);
     }
 }

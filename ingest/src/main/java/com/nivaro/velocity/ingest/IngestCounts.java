@@ -11,7 +11,7 @@ public record IngestCounts(long appliedCount, long duplicateCount, long declined
     }
 
     public String formatCounts() {
-        return "%d applied, %d duplicate, %s%d rejected"
+        return "%s applied, %s duplicate, %s%s rejected"
                 .formatted(
                         appliedCount,
                         duplicateCount,

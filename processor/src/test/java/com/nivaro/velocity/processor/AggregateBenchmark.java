@@ -77,7 +77,7 @@ final class AggregateBenchmark {
                 Thread.onSpinWait();
             }
             System.out.printf(
-                    "%d charges, idle for %d h: %d B per card%n",
+                    "%s charges, idle for %s h: %s B per card%n",
                     chargeCount,
                     idleMillis / HOUR,
                     windows.getColumns().getStore().getAllocatedBytes() / CARD_COUNT);
@@ -103,7 +103,7 @@ final class AggregateBenchmark {
                 windows.loadTotals(input.getArray(), 0, operation.keyLength, asOf);
             });
             System.out.printf(
-                    "%s, %d events: append %d ns, read %d ns, %d B per event%n",
+                    "%s, %s events: append %s ns, read %s ns, %s B per event%n",
                     function,
                     eventCount,
                     appendNanos,
@@ -146,7 +146,7 @@ final class AggregateBenchmark {
                 new PartitionState(schema, 0, 1, 2, cuts.getLast().encodeMetadata())) {
             long nanos = measureNanos(1, _ -> chunks.forEach(state::replayWindowChunk));
             System.out.printf(
-                    "after %d events: last checkpoint %d KB, restart replays %d KB in %d ms%n",
+                    "after %s events: last checkpoint %s KB, restart replays %s KB in %s ms%n",
                     eventCount,
                     cuts.getLast().windowChunks().stream()
                                     .mapToLong(chunk -> chunk.length)

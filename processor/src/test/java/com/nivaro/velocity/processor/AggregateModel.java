@@ -25,7 +25,7 @@ record AggregateModel(String function, String field, Window window, Filter filte
     record Window(String declaration, BiPredicate<Long, Long> covers) {
         static Window createSliding(long lengthMillis, long resolutionMillis) {
             return new Window(
-                    "window: %dms, resolution: %dms".formatted(lengthMillis, resolutionMillis),
+                    "window: %sms, resolution: %sms".formatted(lengthMillis, resolutionMillis),
                     (time, asOf) -> time / resolutionMillis >= (asOf - lengthMillis + 1) / resolutionMillis);
         }
 

@@ -55,7 +55,7 @@ class AggregatePropertyTest {
             Object[] declarations = modelsByKey.stream()
                     .map(models -> IntStream.range(0, models.size())
                             .mapToObj(index ->
-                                    "a%d: %s".formatted(index, models.get(index).toYaml()))
+                                    "a%s: %s".formatted(index, models.get(index).toYaml()))
                             .collect(Collectors.joining(", ")))
                     .toArray();
             requests = new Requests(Schema.parse(RandomAggregates.formatSchema(declarations), "model.yaml"), 0);

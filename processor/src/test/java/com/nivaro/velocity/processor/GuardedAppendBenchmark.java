@@ -55,7 +55,7 @@ final class GuardedAppendBenchmark {
         long measuredCount = ENTRY_COUNT / 2L * APPENDS_PER_ENTRY;
         System.out.printf(
                 Locale.ROOT,
-                "%d ns and %d heap bytes per append%n",
+                "%s ns and %s heap bytes per append%n",
                 cpuNanos / measuredCount,
                 heapBytes / measuredCount);
     }

@@ -67,7 +67,7 @@ public final class ClusterLayout {
         for (Member member : members) {
             int nodeId = member.address().id();
             if (nodeId <= NodeAddress.NO_NODE || this.members.put(nodeId, member) != null) {
-                throw new IllegalArgumentException("node id=%d must be positive and unique".formatted(nodeId));
+                throw new IllegalArgumentException("node id=%s must be positive and unique".formatted(nodeId));
             }
             sortedNodes.put(nodeId, member.address());
         }
@@ -296,7 +296,7 @@ public final class ClusterLayout {
     private Member getMember(int nodeId) {
         Member member = members.get(nodeId);
         if (member == null) {
-            throw new IllegalArgumentException("node id=%d is not in the cluster".formatted(nodeId));
+            throw new IllegalArgumentException("node id=%s is not in the cluster".formatted(nodeId));
         }
         return member;
     }
@@ -339,7 +339,7 @@ public final class ClusterLayout {
                 nodes.stream().map(NodeAddress::zone).distinct().sorted().toList();
         if (zones.size() != ZONE_COUNT) {
             throw new IllegalArgumentException(
-                    "nodes must be in exactly 3 zones, but %d nodes are in zones %s".formatted(nodes.size(), zones));
+                    "nodes must be in exactly 3 zones, but %s nodes are in zones %s".formatted(nodes.size(), zones));
         }
         return zones;
     }
@@ -347,7 +347,7 @@ public final class ClusterLayout {
     private static void requirePartitionCount(int partitionCount) {
         if (partitionCount < 1 || partitionCount > Limits.MAX_PARTITION_COUNT) {
             throw new IllegalArgumentException(
-                    "partition_count=%d is outside 1 to %d".formatted(partitionCount, Limits.MAX_PARTITION_COUNT));
+                    "partition_count=%s is outside 1 to %s".formatted(partitionCount, Limits.MAX_PARTITION_COUNT));
         }
     }
 }

@@ -28,7 +28,7 @@ public sealed interface MetadataCommand {
             case FinalizeUpgrade.CODE -> new FinalizeUpgrade(reader.readVarInt());
             case CancelMoves.CODE -> new CancelMoves();
             case RecordBackup.CODE -> new RecordBackup(LastBackup.read(reader));
-            default -> throw new MalformedDataException("unknown metadata command %d".formatted(code));
+            default -> throw new MalformedDataException("unknown metadata command %s".formatted(code));
         };
     }
 
@@ -92,7 +92,7 @@ public sealed interface MetadataCommand {
         /** Omits the text, which the metadata retains, so that an audit record stays short. */
         @Override
         public String toString() {
-            return "ApplySchema[baseVersion=%d, backfills=%b, allowedRisks=%s]"
+            return "ApplySchema[baseVersion=%s, backfills=%b, allowedRisks=%s]"
                     .formatted(baseVersion, source.backfills(), allowedRisks);
         }
     }

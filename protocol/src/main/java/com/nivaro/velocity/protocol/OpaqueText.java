@@ -60,7 +60,7 @@ public enum OpaqueText {
             ByteReader reader = new ByteReader(bytes, 0, length);
             int actualCode = reader.readByte();
             if (actualCode != formatCode) {
-                throw new MalformedDataException("its format is %d, expected %d".formatted(actualCode, formatCode));
+                throw new MalformedDataException("its format is %s, expected %s".formatted(actualCode, formatCode));
             }
             T content = contentDecoder.apply(reader);
             reader.requireEnd();

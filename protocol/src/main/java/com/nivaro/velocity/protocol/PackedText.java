@@ -126,7 +126,7 @@ public final class PackedText {
                         && (length % 2 == 0 || (array[start + size - 1] & 0xF) == 0)
                 : findKind(array, start, size) == KIND_UTF8 && isUtf8(array, start, size);
         if (!valid) {
-            throw new MalformedDataException("text with header=%d is not in its canonical encoding".formatted(header));
+            throw new MalformedDataException("text with header=%s is not in its canonical encoding".formatted(header));
         }
         return length;
     }
@@ -191,7 +191,7 @@ public final class PackedText {
         int length = header >>> KIND_BITS;
         int kind = header & KIND_MASK;
         if (kind == KIND_MASK || (kind == KIND_UUID && length != UUID_BYTES)) {
-            throw new MalformedDataException("invalid text header=%d".formatted(header));
+            throw new MalformedDataException("invalid text header=%s".formatted(header));
         }
         return kind == KIND_DIGITS ? (length + 1) / 2 : length;
     }

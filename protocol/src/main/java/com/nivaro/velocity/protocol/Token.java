@@ -49,7 +49,7 @@ public final class Token {
             entries[index] = reader.readVarInt();
             entries[index + 1] = reader.readVarLong();
             if (entries[index + 1] < 0 || (index > 0 && entries[index] <= entries[index - 2])) {
-                throw new MalformedDataException("partition=%d is out of order, or offset=%d is negative"
+                throw new MalformedDataException("partition=%s is out of order, or offset=%s is negative"
                         .formatted(entries[index], entries[index + 1]));
             }
         }
@@ -79,7 +79,7 @@ public final class Token {
         if (entries.length > 0 && entries[entries.length - 2] >= layout.getPartitionCount()) {
             throw new VelocityException(
                     ErrorCode.INVALID_TOKEN,
-                    "the token names partition=%d, but partition_count=%d"
+                    "the token names partition=%s, but partition_count=%s"
                             .formatted(entries[entries.length - 2], layout.getPartitionCount()));
         }
     }

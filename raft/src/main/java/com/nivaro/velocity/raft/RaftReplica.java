@@ -96,7 +96,7 @@ public final class RaftReplica {
     /** Handles a peer's message. A {@link MalformedDataException} leaves the replica unchanged. */
     public void receiveMessage(int fromNodeId, ByteReader body, long nowNanos) {
         if (fromNodeId == context.nodeId || fromNodeId == NO_NODE) {
-            throw new MalformedDataException("fromNodeId=%d is not a peer of this replica".formatted(fromNodeId));
+            throw new MalformedDataException("fromNodeId=%s is not a peer of this replica".formatted(fromNodeId));
         }
         Message message = Message.read(body);
         beginInput(nowNanos);
@@ -209,7 +209,7 @@ public final class RaftReplica {
     public long propose(byte[] payload) {
         if (!canPropose()) {
             throw new IllegalStateException(
-                    "cannot propose as role=%s in epoch=%d".formatted(getRoleName(), getEpoch()));
+                    "cannot propose as role=%s in epoch=%s".formatted(getRoleName(), getEpoch()));
         }
         payload[0] = EntryType.COMMANDS;
         log.append(new LogEntry(log.getLastIndex() + 1, getEpoch(), payload));
@@ -292,7 +292,7 @@ public final class RaftReplica {
             return verification.describeProblem();
         }
         if (context.writes.isStalled()) {
-            return "a log write has waited more than %d ms for fsync"
+            return "a log write has waited more than %s ms for fsync"
                     .formatted(context.options.diskTimeoutNanos() / 1_000_000);
         }
         if (context.host.hasDamagedCheckpoint()) {
@@ -450,7 +450,7 @@ public final class RaftReplica {
     private void receiveAppend(int ownerNodeId, Append append) {
         if (!(role instanceof FollowerRole follower)) {
             throw new IllegalStateException(
-                    "nodes %d and %d both own epoch=%d".formatted(context.nodeId, ownerNodeId, getEpoch()));
+                    "nodes %s and %s both own epoch=%s".formatted(context.nodeId, ownerNodeId, getEpoch()));
         }
         election.onOwnerContact();
         context.setOwner(ownerNodeId);

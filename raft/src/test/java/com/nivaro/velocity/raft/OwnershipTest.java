@@ -58,7 +58,7 @@ class OwnershipTest {
             long settledEpoch = group.highestOwnedEpoch;
             group.runForMillis(10_000);
             group.commitValue(2);
-            assertThat(group.highestOwnedEpoch).as("cutMask=%d", mask).isEqualTo(settledEpoch);
+            assertThat(group.highestOwnedEpoch).as("cutMask=%s", mask).isEqualTo(settledEpoch);
         }
     }
 
@@ -120,7 +120,7 @@ class OwnershipTest {
             group.healLinks();
             group.runForMillis(25_000);
             assertThat(group.waitForOwner().id)
-                    .as("failureCount=%d", failureCount)
+                    .as("failureCount=%s", failureCount)
                     .isEqualTo(1);
             group.runForMillis(100);
         }

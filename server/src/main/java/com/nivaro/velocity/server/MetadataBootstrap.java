@@ -186,11 +186,11 @@ final class MetadataBootstrap {
         String zone = config.layout().getNode(config.nodeId()).zone();
         if (member == null) {
             throw new ConfigException(
-                    "node %d has been removed from the cluster; to use this machine again, empty data_directory and add it under a new node_id"
+                    "node %s has been removed from the cluster; to use this machine again, empty data_directory and add it under a new node_id"
                             .formatted(config.nodeId()));
         }
         if (!member.zone().equals(zone)) {
-            throw new ConfigException("node %d is in zone %s, but the configuration has zone=%s"
+            throw new ConfigException("node %s is in zone %s, but the configuration has zone=%s"
                     .formatted(config.nodeId(), member.zone(), zone));
         }
     }

@@ -113,10 +113,10 @@ final class ResourceMonitor implements NodeResources {
         long requiredDiskBytes = diskReserveBytes + Math.min(NativeMemory.getAllocatedBytes(), log.getDiskBytes());
         String current = null;
         if (freeDiskBytes < requiredDiskBytes) {
-            current = "node %d has less than %d MiB of free disk".formatted(config.nodeId(), requiredDiskBytes >> 20);
+            current = "node %s has less than %s MiB of free disk".formatted(config.nodeId(), requiredDiskBytes >> 20);
         } else if (excessMemoryBytes > 0) {
             current =
-                    "node %d exceeds memory_budget=%dMiB".formatted(config.nodeId(), config.memoryBudgetBytes() >> 20);
+                    "node %s exceeds memory_budget=%sMiB".formatted(config.nodeId(), config.memoryBudgetBytes() >> 20);
         }
         if ((current == null) != (shortage == null)) {
             LOGGER.warn("{}", current == null ? "accepting writes again" : "refusing writes: " + current);

@@ -70,17 +70,17 @@ public final class InProcessCluster implements AutoCloseable {
             // Node 3 has another shard count, so that frames are also forwarded between shards.
             String settings = """
                     cluster_id: %s
-                    node_id: %d
-                    data_directory: data-%d
+                    node_id: %s
+                    data_directory: data-%s
                     schema: schema.yaml
                     secret_file: secret
                     partition_count: 6
-                    shard_count: %d
-                    http_address: 127.0.0.1:%d
+                    shard_count: %s
+                    http_address: 127.0.0.1:%s
                     nodes:
-                      - {id: 1, zone: a, address: "127.0.0.1:%d"}
-                      - {id: 2, zone: b, address: "127.0.0.1:%d"}
-                      - {id: 3, zone: c, address: "127.0.0.1:%d"}
+                      - {id: 1, zone: a, address: "127.0.0.1:%s"}
+                      - {id: 2, zone: b, address: "127.0.0.1:%s"}
+                      - {id: 3, zone: c, address: "127.0.0.1:%s"}
                     """.formatted(
                             clusterId,
                             nodeId,
@@ -111,7 +111,7 @@ public final class InProcessCluster implements AutoCloseable {
     }
 
     public Path getConfigFile(int nodeId) {
-        return directory.resolve("node-%d.yaml".formatted(nodeId));
+        return directory.resolve("node-%s.yaml".formatted(nodeId));
     }
 
     /** Writes the configuration of a node from 4 to 6, which names the first three, and returns its address. */
@@ -126,7 +126,7 @@ public final class InProcessCluster implements AutoCloseable {
                         .replace(":" + getHttpPort(1), ":" + getHttpPort(nodeId))
                         .replace(
                                 "nodes:\n",
-                                "nodes:\n  - {id: %d, zone: %s, address: \"127.0.0.1:%d\"}\n"
+                                "nodes:\n  - {id: %s, zone: %s, address: \"127.0.0.1:%s\"}\n"
                                         .formatted(nodeId, node.zone(), node.port())));
         return node;
     }

@@ -179,7 +179,7 @@ class MembershipTest {
 
     private List<Integer> listStoredPartitions(int nodeId) {
         try {
-            return CheckpointStorage.listPartitions(directory.resolve("data-%d/state".formatted(nodeId)));
+            return CheckpointStorage.listPartitions(directory.resolve("data-%s/state".formatted(nodeId)));
         } catch (IOException failure) {
             throw new UncheckedIOException(failure);
         }

@@ -221,7 +221,7 @@ final class OverloadTest {
     }
 
     private static HttpURLConnection readOverHttp(String card) throws IOException {
-        URI uri = URI.create("http://127.0.0.1:%d/v1/streams/transactions/keys/card/%s?timeout_ms=500"
+        URI uri = URI.create("http://127.0.0.1:%s/v1/streams/transactions/keys/card/%s?timeout_ms=500"
                 .formatted(cluster.getHttpPort(1), card));
         return (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
     }

@@ -26,7 +26,7 @@ final class ResourceShortageTest {
     void refusesWritesButServesReadsWhileOverMemoryBudget(@TempDir Path directory) throws IOException {
         long budgetMebibytes = (NativeMemory.getAllocatedBytes() >> 20) + 512;
         try (InProcessCluster cluster =
-                new InProcessCluster(directory, "memory_budget: %dMiB".formatted(budgetMebibytes))) {
+                new InProcessCluster(directory, "memory_budget: %sMiB".formatted(budgetMebibytes))) {
             cluster.startAllNodes();
             try (VelocityClient client = cluster.connectClient()) {
                 client.append(STREAM, createEvent("first"));
@@ -55,10 +55,10 @@ final class ResourceShortageTest {
     void acceptsWritesAgainOnceTheWindowsThatExceededTheBudgetExpire(@TempDir Path directory) throws IOException {
         long budgetMebibytes = (NativeMemory.getAllocatedBytes() >> 20) + 128;
         try (InProcessCluster cluster =
-                new InProcessCluster(directory, "memory_budget: %dMiB".formatted(budgetMebibytes))) {
+                new InProcessCluster(directory, "memory_budget: %sMiB".formatted(budgetMebibytes))) {
             // Each window holds its own copy of a key, so windows take far more memory than records.
             String aggregates = IntStream.range(0, 60)
-                    .mapToObj(index -> "w%d: {function: count, window: %dms}".formatted(index, 3000 + index))
+                    .mapToObj(index -> "w%s: {function: count, window: %sms}".formatted(index, 3000 + index))
                     .collect(Collectors.joining(", "));
             Files.writeString(
                     directory.resolve("schema.yaml"),

@@ -117,7 +117,7 @@ final class FaultInjector {
         int nodeId = node.getId();
         int peerId = peers.getFirst().getId();
         long durationNanos = random.nextLong((random.nextInt(3) == 0 ? 40 : 900) * MILLISECOND);
-        trace.accept("%s node=%d peer=%d for %d ms".formatted(fault, nodeId, peerId, durationNanos / MILLISECOND));
+        trace.accept("%s node=%s peer=%s for %s ms".formatted(fault, nodeId, peerId, durationNanos / MILLISECOND));
         cluster.countEvent("faults");
         if (random.nextInt(3) == 0) {
             pickNode(cluster.listHolders(partition)).getDisk().takeBackup();
@@ -269,7 +269,7 @@ final class FaultInjector {
         }
         if (cluster.canLoseDisk(node)) {
             boolean isWiped = random.nextBoolean();
-            trace.accept("node=%d %s".formatted(node.getId(), isWiped ? "is wiped" : "is restored from a backup"));
+            trace.accept("node=%s %s".formatted(node.getId(), isWiped ? "is wiped" : "is restored from a backup"));
             cluster.countEvent(isWiped ? "wiped_disks" : "restored_disks");
             if (isWiped) {
                 node.getDisk().wipe();

@@ -42,7 +42,7 @@ final class MoveInjector {
         int partition = random.nextInt(cluster.getLayout().getPartitionCount());
         int zoneIndex = random.nextInt(ClusterLayout.ZONE_COUNT);
         SimulatedNode node = pickElement(listCandidates(zoneIndex));
-        trace.accept("%s partition=%d node=%d".formatted(change, partition, node.getId()));
+        trace.accept("%s partition=%s node=%s".formatted(change, partition, node.getId()));
         switch (change) {
             case MOVE_REPLICA -> moveReplica(partition, zoneIndex);
             case MOVE_ALL_REPLICAS ->
@@ -82,7 +82,7 @@ final class MoveInjector {
             cluster.countEvent("changed_targets");
         }
         metadata.moveReplica(partition, nodeId);
-        trace.accept("partition=%d moves to node=%d in version=%d"
+        trace.accept("partition=%s moves to node=%s in version=%s"
                 .formatted(partition, nodeId, cluster.getLayout().getVersion()));
     }
 
@@ -92,7 +92,7 @@ final class MoveInjector {
             return;
         }
         if (isDestroyed) {
-            trace.accept("node=%d is destroyed".formatted(node.getId()));
+            trace.accept("node=%s is destroyed".formatted(node.getId()));
             cluster.countEvent("destroyed_nodes");
             node.setDestroyed(true);
         }
@@ -112,7 +112,7 @@ final class MoveInjector {
             cluster.getScheduler().schedule(10 * MILLISECOND, () -> removeWhenDrained(node));
             return;
         }
-        trace.accept("node=%d is removed".formatted(node.getId()));
+        trace.accept("node=%s is removed".formatted(node.getId()));
         cluster.countEvent("removed_nodes");
         metadata.removeNode(node.getId());
         leavingNodes.remove(node);

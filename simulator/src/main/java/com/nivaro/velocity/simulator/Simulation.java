@@ -213,7 +213,7 @@ final class Simulation implements AutoCloseable {
         } catch (RuntimeException exception) {
             exchanges.forEach(exchange -> trace.accept(exchange.toString()));
             cluster.getNodes()
-                    .forEach(node -> trace.accept("node=%d %s".formatted(node.getId(), node.getReplicaStatuses())));
+                    .forEach(node -> trace.accept("node=%s %s".formatted(node.getId(), node.getReplicaStatuses())));
             throw exception;
         }
         Map<String, Long> counts = new TreeMap<>(cluster.getEventCounts());

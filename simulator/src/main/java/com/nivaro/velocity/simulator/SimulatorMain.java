@@ -64,10 +64,10 @@ public final class SimulatorMain {
             thread.join();
         }
         double seconds = (System.nanoTime() - startNanos) / 1e9;
-        failures.forEach((seed, violation) -> System.out.printf("seed %d: %s%n", seed, violation.getMessage()));
+        failures.forEach((seed, violation) -> System.out.printf("seed %s: %s%n", seed, violation.getMessage()));
         System.out.println(eventCounts);
         System.out.printf(
-                "%d seeds passed, %d failed, in %.1f s (%.0f seeds/s)%n",
+                "%s seeds passed, %s failed, in %.1f s (%.0f seeds/s)%n",
                 passedCount.get(), failures.size(), seconds, passedCount.get() / seconds);
         return passedCount.get() == seedCount;
     }

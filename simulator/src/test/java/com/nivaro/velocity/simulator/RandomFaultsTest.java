@@ -57,7 +57,7 @@ class RandomFaultsTest {
             boolean hasMoves = seed > 5;
             Simulation.Result first = Simulation.runSeed(seed, hasMoves, _ -> {});
             assertThat(Simulation.runSeed(seed, hasMoves, _ -> {}).equals(first))
-                    .as("seed %d", seed)
+                    .as("seed %s", seed)
                     .isTrue();
         }
     }

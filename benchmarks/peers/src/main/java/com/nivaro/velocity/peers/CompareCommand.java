@@ -74,7 +74,7 @@ public final class CompareCommand implements Callable<Integer> {
                 .map(StepResult::parseCsvRow)
                 .toList();
         System.out.printf(
-                "%n3 x %d of %d CPUs, %d us round trip; rates in 1000/s, latencies in ms%n%s",
+                "%n3 x %s of %s CPUs, %s us round trip; rates in 1000/s, latencies in ms%n%s",
                 options.cpusPerZone,
                 allCpus.getCount(),
                 options.getZoneRoundTrip().toNanos() / 1000,
@@ -97,7 +97,7 @@ public final class CompareCommand implements Callable<Integer> {
         int cpuCount = CpuSet.getAllowedCpus().getCount();
         if (options.cpusPerZone < 1 || LabTopology.ZONES.size() * options.cpusPerZone >= cpuCount) {
             throw new IllegalArgumentException(
-                    "cpus-per-zone=%d must be positive and leave one of %d CPUs to the generator"
+                    "cpus-per-zone=%s must be positive and leave one of %s CPUs to the generator"
                             .formatted(options.cpusPerZone, cpuCount));
         }
         if (options.systems.contains(SystemName.VALKEY)) {

@@ -100,7 +100,7 @@ public final class PeerLab {
             return readLogTail(name).contains(text);
         });
         if (!isFound) {
-            throw new IllegalStateException("%s did not log '%s' within %d s. Its log ends with:%n%s"
+            throw new IllegalStateException("%s did not log '%s' within %s s. Its log ends with:%n%s"
                     .formatted(name, text, START_TIMEOUT.toSeconds(), readLogTail(name)));
         }
     }

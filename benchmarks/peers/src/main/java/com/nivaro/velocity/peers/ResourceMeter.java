@@ -74,7 +74,7 @@ final class ResourceMeter {
             return 0;
         }
         try {
-            return Files.readAllLines(Path.of("/proc/%d/net/dev".formatted(server.pid()))).stream()
+            return Files.readAllLines(Path.of("/proc/%s/net/dev".formatted(server.pid()))).stream()
                     .skip(NET_DEV_HEADER_LINE_COUNT)
                     .map(line -> line.strip().split("[: ]+"))
                     .filter(columns -> !DEVICES_WITHIN_ZONE.contains(columns[0]))

@@ -42,7 +42,7 @@ record StepResult(SystemName system, int round, double offeredRate, Traffic traf
     String formatCsvRow() {
         return String.format(
                 Locale.ROOT,
-                "%s,%d,%.0f,%.0f,%.2f,%.2f,%.2f,%d,%d,%b,%b,%.3f,%.2f,%.2f,%.0f,%.1f",
+                "%s,%s,%.0f,%.0f,%.2f,%.2f,%.2f,%s,%s,%b,%b,%.3f,%.2f,%.2f,%.0f,%.1f",
                 system,
                 round,
                 offeredRate,

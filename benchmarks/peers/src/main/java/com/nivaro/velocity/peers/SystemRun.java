@@ -33,9 +33,9 @@ final class SystemRun implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-        System.out.printf("%n%s, round %d: starting%n", system, round);
+        System.out.printf("%n%s, round %s: starting%n", system, round);
         Deployment deployment = startDeployment();
-        System.out.printf("%s, round %d: priming%n", system, round);
+        System.out.printf("%s, round %s: priming%n", system, round);
         if (runStep(deployment, options.createPrimingWorkload(system, round))
                         .traffic()
                         .wrongAnswerCount()
@@ -44,7 +44,7 @@ final class SystemRun implements Callable<Integer> {
         }
         int missCount = 0;
         for (Workload workload : options.createWorkloads(system, round)) {
-            System.out.printf("%s, round %d: offering %.0f authorizations/s%n", system, round, workload.rate());
+            System.out.printf("%s, round %s: offering %.0f authorizations/s%n", system, round, workload.rate());
             StepResult result = runStep(deployment, workload);
             Files.writeString(resultFile, result.formatCsvRow() + "\n", StandardOpenOption.APPEND);
             missCount = result.isSustained() ? 0 : missCount + 1;

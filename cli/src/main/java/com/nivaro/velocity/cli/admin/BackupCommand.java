@@ -72,7 +72,7 @@ public final class BackupCommand implements Callable<Integer> {
                     Objects.requireNonNull(spec).commandLine(), "Missing required parameter: 'TARGET'");
         }
         if (mebibytesPerSecond < 1) {
-            throw new IllegalArgumentException("rate=%d must be at least 1".formatted(mebibytesPerSecond));
+            throw new IllegalArgumentException("rate=%s must be at least 1".formatted(mebibytesPerSecond));
         }
         var options = new BackupRun.Options(
                 cluster.createClientTls(), (long) mebibytesPerSecond << 20, maxAge, System.err::println);

@@ -62,7 +62,7 @@ final class MembershipCommands {
         @Override
         MetadataState changePlacement(VelocityClient client, ClusterScaler scaler) {
             if (nodeCount < 1 || nodeCount > MAX_COUNT) {
-                throw new IllegalArgumentException("--count=%d is outside 1 to %d".formatted(nodeCount, MAX_COUNT));
+                throw new IllegalArgumentException("--count=%s is outside 1 to %s".formatted(nodeCount, MAX_COUNT));
             }
             if (zone == null && newNode.nodeId != null) {
                 throw new IllegalArgumentException("--id needs --zone");

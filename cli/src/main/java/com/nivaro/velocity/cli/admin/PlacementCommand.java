@@ -47,7 +47,7 @@ abstract class PlacementCommand extends ClientCommand {
         String moves = describePlan(state, json.putArray("planned_moves"));
         return new Output(
                 json.toString(),
-                "%s%n%s%d moves remain%n"
+                "%s%n%s%s moves remain%n"
                         .formatted(nodes, state.plan().isEmpty() ? "" : moves, state.countRemainingMoves()));
     }
 

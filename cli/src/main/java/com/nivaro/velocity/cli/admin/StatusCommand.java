@@ -23,7 +23,7 @@ public final class StatusCommand extends ClientCommand {
                 : status.problems().stream()
                         .map(problem -> "problem: " + problem + "\n")
                         .collect(Collectors.joining());
-        String heading = "cluster %s, schema version %d%n".formatted(status.clusterId(), status.schemaVersion());
+        String heading = "cluster %s, schema version %s%n".formatted(status.clusterId(), status.schemaVersion());
         if (status.getPendingSchemaVersion() > 0) {
             heading += "schema version %s is pending; `velocity schema show` lists what it waits for%n"
                     .formatted(status.getPendingSchemaVersion());
@@ -45,7 +45,7 @@ public final class StatusCommand extends ClientCommand {
         TextTable table = new TextTable("moving partition", "from node", "to node");
         status.moves()
                 .forEach(move -> table.addRow(formatPartition(move.partition()), move.fromNodeId(), move.toNodeId()));
-        return "%s%d more moves are planned%n%n".formatted(table.formatTable(), status.plannedMoveCount());
+        return "%s%s more moves are planned%n%n".formatted(table.formatTable(), status.plannedMoveCount());
     }
 
     private static String formatNodes(ClusterStatus status) {
@@ -76,7 +76,7 @@ public final class StatusCommand extends ClientCommand {
                     partition.epoch(),
                     partition.replicas().stream()
                             .map(replica ->
-                                    "%d: %s at %d".formatted(replica.nodeId(), replica.role(), replica.offset()))
+                                    "%s: %s at %s".formatted(replica.nodeId(), replica.role(), replica.offset()))
                             .collect(Collectors.joining(", ")));
         }
         return table.formatTable();

@@ -116,7 +116,7 @@ public final class ImportCommand extends ClientCommand {
         @Override
         public void reportRejection(long lineNumber, VelocityException cause) {
             String code = cause.getCode().getExternalName();
-            reportMessage("line %d: %s: %s".formatted(lineNumber, code, cause.getMessage()));
+            reportMessage("line %s: %s: %s".formatted(lineNumber, code, cause.getMessage()));
             if (rejections.size() < MAX_JSON_REJECTION_COUNT) {
                 rejections.addObject().put("line", lineNumber).put("code", code).put("message", cause.getMessage());
             }

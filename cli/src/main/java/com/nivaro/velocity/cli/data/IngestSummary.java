@@ -13,7 +13,7 @@ record IngestSummary(IngestCounts counts, double elapsedSeconds) {
 
     String formatText() {
         return String.format(
-                Locale.ROOT, "%s in %.1f s (%d events/s)", counts.formatCounts(), elapsedSeconds, getRate());
+                Locale.ROOT, "%s in %.1f s (%s events/s)", counts.formatCounts(), elapsedSeconds, getRate());
     }
 
     ObjectNode createJson() {

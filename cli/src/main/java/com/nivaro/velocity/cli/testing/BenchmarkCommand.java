@@ -127,9 +127,9 @@ public final class BenchmarkCommand implements Callable<Integer> {
 
     private String describeCluster(ClusterPlan plan, CpuSet allCpus) {
         String cpus = plan.cpusPerNode() == 0
-                ? "sharing %d CPUs with the generator".formatted(allCpus.getCount())
-                : "of %d CPUs".formatted(plan.cpusPerNode());
-        return "%d nodes %s, %d shards each, %d partitions%s%s"
+                ? "sharing %s CPUs with the generator".formatted(allCpus.getCount())
+                : "of %s CPUs".formatted(plan.cpusPerNode());
+        return "%s nodes %s, %s shards each, %s partitions%s%s"
                 .formatted(
                         plan.nodeCount(),
                         cpus,

@@ -63,7 +63,7 @@ public final class DemoCommand implements Callable<Integer> {
                 scenarios.runRefundRace();
             }
             System.out.printf(
-                    "%n4. Card traffic at %d authorizations/s, with reads, bursts and racing refunds%n", rate);
+                    "%n4. Card traffic at %s authorizations/s, with reads, bursts and racing refunds%n", rate);
             report = runTrafficWithCrash(cluster, workload);
         }
         printReport(report);
@@ -75,13 +75,13 @@ public final class DemoCommand implements Callable<Integer> {
         try (LoadRun run = LoadRun.start(workload, cluster.createLoadOptions(noProgress))) {
             run.awaitMeasurementStart();
             Thread.sleep(PHASE_DURATION);
-            System.out.printf("   Killing node %d with SIGKILL%n", KILLED_NODE_ID);
+            System.out.printf("   Killing node %s with SIGKILL%n", KILLED_NODE_ID);
             cluster.killNode(KILLED_NODE_ID);
             Thread.sleep(PHASE_DURATION);
-            System.out.printf("   Restarting node %d%n", KILLED_NODE_ID);
+            System.out.printf("   Restarting node %s%n", KILLED_NODE_ID);
             cluster.startNode(KILLED_NODE_ID);
             cluster.waitUntilServing();
-            System.out.printf("   Node %d has caught up and serves again%n", KILLED_NODE_ID);
+            System.out.printf("   Node %s has caught up and serves again%n", KILLED_NODE_ID);
             return run.awaitReport();
         }
     }
@@ -97,7 +97,7 @@ public final class DemoCommand implements Callable<Integer> {
 
         LoadReport.Verification verification = report.verification();
         System.out.printf(
-                "%n6. Checked against a brute-force model: %d events, %d card answers, %d merchant answers, %d refunds%n",
+                "%n6. Checked against a brute-force model: %s events, %s card answers, %s merchant answers, %s refunds%n",
                 verification.eventCount(),
                 verification.cardAnswerCount(),
                 verification.merchantAnswerCount(),
@@ -106,7 +106,7 @@ public final class DemoCommand implements Callable<Integer> {
         System.out.println(
                 report.violationCount() == 0
                         ? "   PASSED with 0 violations: no event lost or counted twice, no stale read, no double refund"
-                        : "   FAILED with %d violations".formatted(report.violationCount()));
+                        : "   FAILED with %s violations".formatted(report.violationCount()));
     }
 
     private static void addLatencyRow(TextTable table, String request, LoadReport.Latency latency) {

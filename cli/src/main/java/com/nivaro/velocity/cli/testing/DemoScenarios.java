@@ -37,7 +37,7 @@ final class DemoScenarios implements AutoCloseable {
 
     void runFraudBurst() throws InterruptedException {
         System.out.printf(
-                "   %d authorizations of %d on one card within a second, from all zones%n",
+                "   %s authorizations of %s on one card within a second, from all zones%n",
                 BURST_EVENT_COUNT, BURST_AMOUNT);
         List<CompletableFuture<AppendResult>> answers = new ArrayList<>();
         for (int index = 0; index < BURST_EVENT_COUNT; index++) {
@@ -58,7 +58,7 @@ final class DemoScenarios implements AutoCloseable {
             long count = read.aggregates().getLong("count_5m");
             long spend = read.aggregates().getLong("spend_5m");
             System.out.printf(
-                    "   Zone %s reads count_5m=%d spend_5m=%d at offset %d%n",
+                    "   Zone %s reads count_5m=%s spend_5m=%s at offset %s%n",
                     zones.get(index), count, spend, read.position().offset());
             checkAnswer("count_5m", count, BURST_EVENT_COUNT);
             checkAnswer("spend_5m", spend, BURST_EVENT_COUNT * BURST_AMOUNT);
@@ -66,7 +66,7 @@ final class DemoScenarios implements AutoCloseable {
     }
 
     void runRefundRace() {
-        System.out.printf("   All zones refund the same charge of %d at once%n", CHARGE_AMOUNT);
+        System.out.printf("   All zones refund the same charge of %s at once%n", CHARGE_AMOUNT);
         clients.getFirst().append(STREAM, createEvent("charge-1", "refunded-card", CHARGE_AMOUNT));
         List<CompletableFuture<DecisionResult>> answers = IntStream.range(0, zones.size())
                 .mapToObj(index -> clients.get(index).decideAsync(STREAM, createRefund("refund-" + zones.get(index))))
@@ -107,7 +107,7 @@ final class DemoScenarios implements AutoCloseable {
 
     private static void checkAnswer(String name, long actual, long expected) {
         if (actual != expected) {
-            throw new IllegalStateException("wrong answer: %s is %d, expected %d".formatted(name, actual, expected));
+            throw new IllegalStateException("wrong answer: %s is %s, expected %s".formatted(name, actual, expected));
         }
     }
 }

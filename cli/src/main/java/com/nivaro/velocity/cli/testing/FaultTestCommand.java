@@ -78,7 +78,7 @@ public final class FaultTestCommand implements Callable<Integer> {
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
             toolCpus.clients().pinCurrentProcess();
             progress.printf(
-                    "Seed %d, %s authorizations/s for %d s; %s%n",
+                    "Seed %s, %s authorizations/s for %s s; %s%n",
                     workload.seed(), rate, workload.duration().toSeconds(), temporaryCluster.describeNetwork());
             FaultReport report =
                     FaultSuite.runSuite(cluster, workload, kinds, operationKinds, toolCpus.senders(), progress);

@@ -38,7 +38,7 @@ public final class BackupCalls {
             if (partition >= call.cluster().getLayout().getPartitionCount() || !call.hasReplica(nodeId, partition)) {
                 return CompletableFuture.failedFuture(new VelocityException(
                         ErrorCode.INVALID_INPUT,
-                        "node id=%d holds no replica of partition=%d".formatted(nodeId, partition)));
+                        "node id=%s holds no replica of partition=%s".formatted(nodeId, partition)));
             }
             Request<Long> request = new Request<>(
                     Request.Kind.OPERATOR,

@@ -24,7 +24,7 @@ public final class OperatorCalls {
         for (int nodeId : nodeIds) {
             if (call.cluster().getLayout().getNodes().stream().noneMatch(node -> node.id() == nodeId)) {
                 throw new VelocityException(
-                        ErrorCode.INVALID_INPUT, "node id=%d is not in the cluster".formatted(nodeId));
+                        ErrorCode.INVALID_INPUT, "node id=%s is not in the cluster".formatted(nodeId));
             }
             List<Integer> partitions =
                     new ArrayList<>(call.cluster().getLayout().getPartitions(nodeId, 0, 1));

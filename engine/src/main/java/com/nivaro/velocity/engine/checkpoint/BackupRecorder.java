@@ -97,7 +97,7 @@ public final class BackupRecorder {
         if (current != null && current.completedStep != BackupStep.END_BINDINGS) {
             current.entries.addEntry(current.completedStep, index, epoch, payload, offset);
             if (current.entries.getSizeBytes() > limitBytes) {
-                abortRecording("more than %d bytes of entries were applied between its steps".formatted(limitBytes));
+                abortRecording("more than %s bytes of entries were applied between its steps".formatted(limitBytes));
             }
         }
     }

@@ -49,6 +49,6 @@ public enum PeerMessageType {
                 return type;
             }
         }
-        throw new MalformedDataException("unknown peer message type %d".formatted(code));
+        throw new MalformedDataException("unknown peer message type %s".formatted(code));
     }
 }

@@ -54,7 +54,7 @@ public final class SchemaHolder {
         return isAheadOf(state) && refusal.getCode().dependsOnSchema()
                 ? new VelocityException(
                         ErrorCode.POSITION_NOT_REACHED,
-                        "the partition has not applied schema revision=%d yet: %s"
+                        "the partition has not applied schema revision=%s yet: %s"
                                 .formatted(revision, refusal.getMessage()))
                 : refusal;
     }

@@ -29,7 +29,7 @@ public record ShardContext(
     public int readPartition(ByteReader reader) {
         int partition = reader.readVarInt();
         if (partition >= getLayout().getPartitionCount()) {
-            throw new MalformedDataException("partition=%d does not exist".formatted(partition));
+            throw new MalformedDataException("partition=%s does not exist".formatted(partition));
         }
         return partition;
     }

@@ -40,7 +40,7 @@ public final class DeltaReceiver {
                 DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batch.getRemaining()));
         int source = header.source();
         if (source >= loggedSequences.length) {
-            throw new MalformedDataException("source partition=%d does not exist".formatted(source));
+            throw new MalformedDataException("source partition=%s does not exist".formatted(source));
         }
         if (header.previousSequence() > loggedSequences[source]
                 || header.schemaVersion() > state.getSchema().getRevision()) {

@@ -214,7 +214,7 @@ public final class WriteForwarder {
     private static int readBoundedInt(ByteReader body, int limit) {
         int value = body.readVarInt();
         if (value >= limit) {
-            throw new MalformedDataException("value=%d is not below limit=%d".formatted(value, limit));
+            throw new MalformedDataException("value=%s is not below limit=%s".formatted(value, limit));
         }
         return value;
     }

@@ -108,7 +108,7 @@ public final class EntryProposer implements CommandLog {
     ProposedEntry removeProposedEntry(long index) {
         ProposedEntry entry = proposedEntries.poll();
         if (entry == null || entry.index() != index) {
-            throw new IllegalStateException("the owner in epoch=%d applies index=%d, which it did not propose"
+            throw new IllegalStateException("the owner in epoch=%s applies index=%s, which it did not propose"
                     .formatted(raft.getEpoch(), index));
         }
         isTimeStepPending = false;

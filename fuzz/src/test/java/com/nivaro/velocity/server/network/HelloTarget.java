@@ -78,7 +78,7 @@ public final class HelloTarget implements FuzzTarget {
     private static NodeHello createHello(Path directory, int nodeId) throws IOException {
         Path configFile = Files.writeString(directory.resolve("node.yaml"), """
                 cluster_id: 00000000-0000-0000-0000-000000000001
-                node_id: %d
+                node_id: %s
                 data_directory: data
                 schema: schema.yaml
                 partition_count: 3

@@ -95,7 +95,7 @@ final class CsvRowReader implements RowReader {
         // A separator inside an unquoted value, or a missing one, shifts the later values to other columns.
         if (cells.size() != header.names().size()) {
             throw createInputError(
-                    "the row has %d cells, but the header has %d; a value that contains the separator needs quotes"
+                    "the row has %s cells, but the header has %s; a value that contains the separator needs quotes"
                             .formatted(cells.size(), header.names().size()));
         }
         for (int index : binding.unnamedCells()) {

@@ -87,7 +87,7 @@ final class JsonLinesReader implements RowReader {
         System.arraycopy(buffer, startIndex, buffer, 0, endIndex);
         startIndex = 0;
         if (endIndex == buffer.length) {
-            throw new IOException("line %d exceeds the limit of %d characters".formatted(lineNumber, MAX_ROW_LENGTH));
+            throw new IOException("line %s exceeds the limit of %s characters".formatted(lineNumber, MAX_ROW_LENGTH));
         }
         int count = input.read(buffer, endIndex, buffer.length - endIndex);
         endIndex += Math.max(count, 0);

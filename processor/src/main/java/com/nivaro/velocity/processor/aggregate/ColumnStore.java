@@ -248,7 +248,7 @@ public final class ColumnStore implements AutoCloseable {
     void restoreEntries(WindowOperation key, ByteReader snapshot, long logTime) {
         int tableIndex = snapshot.readVarInt();
         if (tableIndex >= tables.length) {
-            throw new MalformedDataException("snapshot has unknown tableIndex=%d".formatted(tableIndex));
+            throw new MalformedDataException("snapshot has unknown tableIndex=%s".formatted(tableIndex));
         }
         store.requireOpen();
         tableKey.wrap(key.hash, snapshot.getArray(), key.keyOffset, key.keyLength);

@@ -75,7 +75,7 @@ public final class KeyWindows implements AutoCloseable {
 
     public static long requireValidTime(long time) {
         if (time < 0 || time > MAX_TIME) {
-            throw new MalformedDataException("time=%d is outside 0 to %d".formatted(time, MAX_TIME));
+            throw new MalformedDataException("time=%s is outside 0 to %s".formatted(time, MAX_TIME));
         }
         return time;
     }
@@ -218,12 +218,12 @@ public final class KeyWindows implements AutoCloseable {
     /** Checks and consumes the key and the content of a delta from another node. */
     void validateDelta(int kind, ByteReader delta) {
         if (key.index() == 0 || kind == KIND_SNAPSHOT) {
-            throw new MalformedDataException("invalid delta with keyIndex=%d and kind=%d".formatted(key.index(), kind));
+            throw new MalformedDataException("invalid delta with keyIndex=%s and kind=%s".formatted(key.index(), kind));
         }
         for (int index = 0; index < keyFieldIds.length; index++) {
             int keyBytes = PackedText.validate(delta);
             if (keyBytes > Limits.MAX_KEY_BYTES) {
-                throw new MalformedDataException("invalid delta with keyBytes=%d".formatted(keyBytes));
+                throw new MalformedDataException("invalid delta with keyBytes=%s".formatted(keyBytes));
             }
         }
         if (kind == KIND_COVERAGE) {
@@ -276,7 +276,7 @@ public final class KeyWindows implements AutoCloseable {
     private int readSource(ByteReader content) {
         int source = content.readVarInt();
         if (source >= sourceCount) {
-            throw new MalformedDataException("coverage input has source=%d of %d".formatted(source, sourceCount));
+            throw new MalformedDataException("coverage input has source=%s of %s".formatted(source, sourceCount));
         }
         return source;
     }

@@ -92,7 +92,7 @@ final class Operands {
             PackedText.validate(input);
             int length = input.getOffset() - offset;
             if (length > MAX_TEXT_BYTES) {
-                throw new MalformedDataException("window input has a text of length=%d".formatted(length));
+                throw new MalformedDataException("window input has a text of length=%s".formatted(length));
             }
             textOffsets[index + 1] =
                     texts.writeBytes(input.getArray(), offset, length).getSize();

@@ -289,7 +289,7 @@ public final class PartitionWindows implements AutoCloseable {
                 || layoutId >= indexByLayout[streamId].length
                 || getInputKind(keyHeader) > KeyWindows.KIND_COVERAGE) {
             throw new MalformedDataException(
-                    "window input has unknown stream=%d or key header=%d".formatted(streamId, keyHeader));
+                    "window input has unknown stream=%s or key header=%s".formatted(streamId, keyHeader));
         }
         return indexByLayout[streamId][layoutId];
     }

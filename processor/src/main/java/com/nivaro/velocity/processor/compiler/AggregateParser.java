@@ -98,7 +98,7 @@ final class AggregateParser {
             return DEFAULT_CAP;
         }
         if (cap.getLong() < 1 || cap.getLong() > MAX_CAP) {
-            throw cap.createError("%d is outside 1 to %d".formatted(cap.getLong(), MAX_CAP));
+            throw cap.createError("%s is outside 1 to %s".formatted(cap.getLong(), MAX_CAP));
         }
         return (int) cap.getLong();
     }

@@ -69,7 +69,7 @@ public final class Compatibility {
         }
         if (previous.hasRetention() && (!hasRetention || retentionMillis > previous.retentionMillis())) {
             throw reference.createError(
-                    "the retention of %d ms can only shrink: a deleted event would be accepted again"
+                    "the retention of %s ms can only shrink: a deleted event would be accepted again"
                             .formatted(previous.retentionMillis()));
         }
     }
@@ -157,7 +157,7 @@ public final class Compatibility {
             return "cannot change between required, optional and having a default";
         }
         return after.min() > before.min() || after.max() < before.max()
-                ? "the range from min=%d to max=%d can only widen: stored values and retries may lie outside a narrower one"
+                ? "the range from min=%s to max=%s can only widen: stored values and retries may lie outside a narrower one"
                         .formatted(before.min(), before.max())
                 : null;
     }

@@ -39,7 +39,7 @@ public final class FieldParser {
             }
         }
         if (min > max) {
-            throw declaration.createError("min=%d exceeds max=%d".formatted(min, max));
+            throw declaration.createError("min=%s exceeds max=%s".formatted(min, max));
         }
         if (defaultValue == null) {
             if (mutable && !optional) {
@@ -54,7 +54,7 @@ public final class FieldParser {
         }
         long number = type == FieldType.BOOL ? (defaultValue.getBoolean() ? 1 : 0) : defaultValue.getLong();
         if (number < min || number > max) {
-            throw defaultValue.createError("%d is outside min=%d to max=%d".formatted(number, min, max));
+            throw defaultValue.createError("%s is outside min=%s to max=%s".formatted(number, min, max));
         }
         return new FieldDefinition(id, declaration.name(), type, false, mutable, false, min, max, true, number, null);
     }
@@ -88,7 +88,7 @@ public final class FieldParser {
         ByteWriter writer = new ByteWriter();
         try {
             if (PackedText.write(writer, value.getText()) > Limits.MAX_KEY_BYTES) {
-                throw value.createError("exceeds %d bytes".formatted(Limits.MAX_KEY_BYTES));
+                throw value.createError("exceeds %s bytes".formatted(Limits.MAX_KEY_BYTES));
             }
         } catch (VelocityException exception) {
             throw value.createError("is not valid Unicode");

@@ -38,7 +38,7 @@ final class KeyParser {
                     .map(aggregateParser::parseAggregate)
                     .toList();
             if (aggregates.isEmpty() || aggregates.size() > MAX_AGGREGATE_COUNT) {
-                throw key.createError("expected 1 to %d aggregates".formatted(MAX_AGGREGATE_COUNT));
+                throw key.createError("expected 1 to %s aggregates".formatted(MAX_AGGREGATE_COUNT));
             }
             if (key.name().equals(primaryField.name())) {
                 keys.set(0, new KeyDefinition(streamId, 0, key.name(), keyFields, aggregates));
@@ -66,7 +66,7 @@ final class KeyParser {
             if (keyFields.size() < 2
                     || keyFields.size() > MAX_KEY_FIELD_COUNT
                     || keyFields.stream().distinct().count() < keyFields.size()) {
-                throw key.createError("expected 2 to %d different fields".formatted(MAX_KEY_FIELD_COUNT));
+                throw key.createError("expected 2 to %s different fields".formatted(MAX_KEY_FIELD_COUNT));
             }
             fieldsByKeyName.put(key.name(), keyFields);
         }

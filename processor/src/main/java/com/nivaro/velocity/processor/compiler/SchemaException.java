@@ -7,7 +7,7 @@ public final class SchemaException extends IllegalArgumentException {
     private final int line;
 
     public SchemaException(String sourceName, int line, String cause) {
-        super("%s:%d: %s".formatted(sourceName, line, cause));
+        super("%s:%s: %s".formatted(sourceName, line, cause));
         this.line = line;
     }
 

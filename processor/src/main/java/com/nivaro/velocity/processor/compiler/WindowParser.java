@@ -66,7 +66,7 @@ final class WindowParser {
             default -> Duration.ofDays(count);
         };
         if (duration.isZero() || duration.compareTo(MAX_DURATION) > 0) {
-            throw value.createError("%s is outside 1ms to %dd".formatted(value.getText(), MAX_DURATION.toDays()));
+            throw value.createError("%s is outside 1ms to %sd".formatted(value.getText(), MAX_DURATION.toDays()));
         }
         return duration.toMillis();
     }

@@ -32,7 +32,7 @@ public final class DeltaBatch {
     public void readHeader(ByteReader reader) {
         int version = reader.readByte();
         if (version != VERSION) {
-            throw new MalformedDataException("delta batch has unknown format version=%d".formatted(version));
+            throw new MalformedDataException("delta batch has unknown format version=%s".formatted(version));
         }
         source = reader.readVarInt();
         destination = reader.readVarInt();
@@ -46,7 +46,7 @@ public final class DeltaBatch {
                 || getLastSequence() < 0
                 || lastSourceOffset < 0) {
             throw new MalformedDataException(
-                    "delta batch has previousSequence=%d, firstSequence=%d and lastSourceOffset=%d"
+                    "delta batch has previousSequence=%s, firstSequence=%s and lastSourceOffset=%s"
                             .formatted(previousSequence, firstSequence, lastSourceOffset));
         }
     }

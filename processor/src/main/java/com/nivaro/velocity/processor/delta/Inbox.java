@@ -47,7 +47,7 @@ public final class Inbox {
                 || header.destination != partition
                 || header.schemaVersion > schemaVersion) {
             throw new MalformedDataException(
-                    "partition=%d with schema version=%d received deltas from source=%d for destination=%d with version=%d"
+                    "partition=%s with schema version=%s received deltas from source=%s for destination=%s with version=%s"
                             .formatted(
                                     partition, schemaVersion, header.source, header.destination, header.schemaVersion));
         }

@@ -107,7 +107,7 @@ public final class Instruction {
 
     static Instruction read(ByteReader reader, List<Member> members, int depth) {
         if (depth > MAX_DEPTH) {
-            throw new MalformedDataException("an expression is nested more than %d deep".formatted(MAX_DEPTH));
+            throw new MalformedDataException("an expression is nested more than %s deep".formatted(MAX_DEPTH));
         }
         Opcode opcode = reader.readEnum(Opcode.class);
         ValueType type = reader.readEnum(ValueType.class);

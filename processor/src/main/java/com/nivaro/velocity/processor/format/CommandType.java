@@ -106,7 +106,7 @@ public enum CommandType {
         int code = reader.readByte();
         CommandType type = BY_CODE[code];
         if (type == null) {
-            throw new IllegalStateException("unknown command type %d: the log is from a newer version".formatted(code));
+            throw new IllegalStateException("unknown command type %s: the log is from a newer version".formatted(code));
         }
         return type;
     }

@@ -38,7 +38,7 @@ public record EventRecord(
         ByteReader reader = new ByteReader(value);
         int flags = reader.readByte();
         if ((flags & ~KNOWN_FLAGS) != 0) {
-            throw new IllegalStateException("event record has flags=%d from a newer version".formatted(flags));
+            throw new IllegalStateException("event record has flags=%s from a newer version".formatted(flags));
         }
         long time = reader.readVarLong();
         long epoch = reader.readVarLong();

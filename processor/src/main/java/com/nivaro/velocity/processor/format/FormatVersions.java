@@ -10,7 +10,7 @@ public final class FormatVersions {
     public static ByteReader readVersion(ByteReader reader, int supportedVersion, String formatName) {
         int version = reader.readByte();
         if (version != supportedVersion) {
-            throw new IllegalStateException("%s has format version=%d, but this release reads version=%d"
+            throw new IllegalStateException("%s has format version=%s, but this release reads version=%s"
                     .formatted(formatName, version, supportedVersion));
         }
         return reader;

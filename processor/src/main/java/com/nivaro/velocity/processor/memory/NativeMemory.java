@@ -26,7 +26,7 @@ public final class NativeMemory {
     /** Returns a block of {@code byteCount} bytes, with undefined content, aligned to a cache line, or to a huge page if it is at least that large. */
     public static MemorySegment allocate(long byteCount) {
         if (byteCount <= 0) {
-            throw new IllegalStateException("byteCount=%d is not positive".formatted(byteCount));
+            throw new IllegalStateException("byteCount=%s is not positive".formatted(byteCount));
         }
         MemorySegment block = byteCount == HUGE_PAGE_BYTES ? pollReserve() : null;
         if (block == null) {

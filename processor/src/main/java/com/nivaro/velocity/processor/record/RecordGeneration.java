@@ -24,7 +24,7 @@ public final class RecordGeneration implements AutoCloseable {
     public void put(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
         requireOpen();
         if (keyLength > RecordArena.MAX_KEY_BYTES) {
-            throw new IllegalStateException("keyLength=%d exceeds %d".formatted(keyLength, RecordArena.MAX_KEY_BYTES));
+            throw new IllegalStateException("keyLength=%s exceeds %s".formatted(keyLength, RecordArena.MAX_KEY_BYTES));
         }
         int hash = hashKey(key, keyOffset, keyLength);
         index.addRecord(hash, arena.appendRecord(key, keyOffset, keyLength, value, valueOffset, valueLength));

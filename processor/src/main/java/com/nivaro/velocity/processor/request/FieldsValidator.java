@@ -52,7 +52,7 @@ final class FieldsValidator {
         if (reader.getRemaining() > Limits.MAX_EVENT_BYTES) {
             throw new VelocityException(
                     ErrorCode.TOO_LARGE,
-                    "the %ss take %d bytes, but the limit is %d"
+                    "the %ss take %s bytes, but the limit is %s"
                             .formatted(noun, reader.getRemaining(), Limits.MAX_EVENT_BYTES));
         }
         int nextId = 0;
@@ -60,7 +60,7 @@ final class FieldsValidator {
             int header = reader.readVarInt();
             int id = header >>> 1;
             if (id < nextId || id >= fields.length) {
-                throw RequestValidator.createInvalidInput("%s id=%d is unknown or out of order".formatted(noun, id));
+                throw RequestValidator.createInvalidInput("%s id=%s is unknown or out of order".formatted(noun, id));
             }
             requireOptional(nextId, id);
             validateValue(fields[id], (header & 1) != 0, reader);

@@ -40,7 +40,7 @@ public record PreparedAppend(
             "an event with this key and id has other fields, another time or another decision";
 
     private static final String FUTURE_MESSAGE =
-            "time must be at most %d ms ahead of the cluster time".formatted(Limits.MAX_FUTURE_MILLIS);
+            "time must be at most %s ms ahead of the cluster time".formatted(Limits.MAX_FUTURE_MILLIS);
 
     @Override
     public byte[][] getRecordKeys() {
@@ -109,7 +109,7 @@ public record PreparedAppend(
         if (stream.isExpired(time, horizon.getTime(timeMillis))) {
             return time == NO_TIME
                     ? "time is required, because stream %s has a retention".formatted(stream.name())
-                    : "time must be less than the retention of %d ms behind the cluster time"
+                    : "time must be less than the retention of %s ms behind the cluster time"
                             .formatted(stream.retentionMillis());
         }
         return time > timeMillis + Limits.MAX_FUTURE_MILLIS ? FUTURE_MESSAGE : null;

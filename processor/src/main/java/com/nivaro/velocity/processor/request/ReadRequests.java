@@ -65,7 +65,7 @@ public final class ReadRequests {
         int keyIndex = body.readVarInt();
         if (keyIndex >= stream.keys().size()) {
             throw new VelocityException(
-                    ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%d".formatted(stream.name(), keyIndex));
+                    ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%s".formatted(stream.name(), keyIndex));
         }
         if (stream.keys().get(keyIndex).isDropped()) {
             throw new VelocityException(

@@ -59,7 +59,7 @@ public final class RequestValidator {
         int size = PackedText.validate(reader);
         if (size < 1 || size > Limits.MAX_KEY_BYTES) {
             throw createInvalidInput(
-                    "%s must have 1 to %d bytes, but has %d".formatted(name, Limits.MAX_KEY_BYTES, size));
+                    "%s must have 1 to %s bytes, but has %s".formatted(name, Limits.MAX_KEY_BYTES, size));
         }
         return offset;
     }
@@ -73,7 +73,7 @@ public final class RequestValidator {
     static int readFlags(ByteReader reader, int knownFlags) {
         int flags = reader.readByte();
         if ((flags & ~knownFlags) != 0) {
-            throw createInvalidInput("flags=%d has bits that this node does not support".formatted(flags));
+            throw createInvalidInput("flags=%s has bits that this node does not support".formatted(flags));
         }
         return flags;
     }
@@ -99,7 +99,7 @@ public final class RequestValidator {
     StreamDefinition readStream(ByteReader reader) {
         int streamId = reader.readVarInt();
         if (streamId >= streams.size()) {
-            throw new VelocityException(ErrorCode.UNKNOWN_STREAM, "unknown stream id=%d".formatted(streamId));
+            throw new VelocityException(ErrorCode.UNKNOWN_STREAM, "unknown stream id=%s".formatted(streamId));
         }
         return streams.get(streamId);
     }
@@ -190,7 +190,7 @@ public final class RequestValidator {
         int decisionId = reader.readVarInt();
         if (decisionId >= stream.decisions().size()) {
             throw new VelocityException(
-                    ErrorCode.UNKNOWN_DECISION, "stream %s has no decision id=%d".formatted(stream.name(), decisionId));
+                    ErrorCode.UNKNOWN_DECISION, "stream %s has no decision id=%s".formatted(stream.name(), decisionId));
         }
         return decisionId;
     }
@@ -206,7 +206,7 @@ public final class RequestValidator {
     private void requireLocal(int keyPartition, String name) {
         if (keyPartition != partition) {
             throw createInvalidInput(
-                    "%s belongs to partition=%d, not to partition=%d".formatted(name, keyPartition, partition));
+                    "%s belongs to partition=%s, not to partition=%s".formatted(name, keyPartition, partition));
         }
     }
 }

@@ -57,12 +57,12 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         int storedPartition = metadata.readVarInt();
         int storedPartitionCount = metadata.readVarInt();
         if (storedPartition != partition || storedPartitionCount != partitionCount) {
-            throw new IllegalStateException("the checkpoint is of partition %d of %d, but expected partition %d of %d"
+            throw new IllegalStateException("the checkpoint is of partition %s of %s, but expected partition %s of %s"
                     .formatted(storedPartition, storedPartitionCount, partition, partitionCount));
         }
         if (metadata.readLong() != components.getSchema().getOriginChecksum()) {
             throw new IllegalStateException(
-                    "the checkpoint of partition=%d was written with another schema than version 1 of this cluster"
+                    "the checkpoint of partition=%s was written with another schema than version 1 of this cluster"
                             .formatted(partition));
         }
         for (SchemaSource source : metadata.readList(SchemaSource::read)) {

@@ -71,7 +71,7 @@ public abstract class AggregateTable implements AutoCloseable {
         while (snapshot.hasRemaining()) {
             entry[0] = snapshot.readVarLong();
             if (entry[0] < 0 || entry[0] > Descriptor.MAX_TIME) {
-                throw new MalformedDataException("snapshot entry has time=%d".formatted(entry[0]));
+                throw new MalformedDataException("snapshot entry has time=%s".formatted(entry[0]));
             }
             readValue(snapshot);
             if (entry[0] > cutoff) {

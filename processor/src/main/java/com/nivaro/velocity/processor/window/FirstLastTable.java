@@ -108,7 +108,7 @@ public final class FirstLastTable extends AggregateTable {
         PackedText.validate(snapshot);
         int length = snapshot.getOffset() - offset;
         if (length > SlabAllocator.MAX_BLOCK_BYTES) {
-            throw new MalformedDataException("snapshot entry has a text of length=%d".formatted(length));
+            throw new MalformedDataException("snapshot entry has a text of length=%s".formatted(length));
         }
         loadText(snapshot.getArray(), offset, length);
     }

@@ -113,7 +113,7 @@ public final class WindowStore implements AutoCloseable {
             long logTime,
             long @Nullable [] totals) {
         if (eventTime > Descriptor.MAX_TIME) {
-            throw new IllegalStateException("eventTime=%d exceeds %d".formatted(eventTime, Descriptor.MAX_TIME));
+            throw new IllegalStateException("eventTime=%s exceeds %s".formatted(eventTime, Descriptor.MAX_TIME));
         }
         addsNeedTotals |= totals != null;
         beginAccess(addsNeedTotals, logTime);

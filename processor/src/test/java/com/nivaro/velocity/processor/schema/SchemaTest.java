@@ -141,8 +141,8 @@ class SchemaTest {
         StringBuilder fields = new StringBuilder();
         StringBuilder sums = new StringBuilder();
         for (int index = 0; index < 65; index++) {
-            fields.append(", f%d: int".formatted(index));
-            sums.append("s%1$d: {function: sum, field: f%1$d, window: 5m}, ".formatted(index));
+            fields.append(", f%s: int".formatted(index));
+            sums.append("s%1$s: {function: sum, field: f%1$s, window: 5m}, ".formatted(index));
         }
         String text =
                 "streams: {s: {fields: {k: string%s}, primary_key: k, aggregates: {k: {%s}}}}".formatted(fields, sums);

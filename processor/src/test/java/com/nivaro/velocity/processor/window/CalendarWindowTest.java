@@ -27,7 +27,7 @@ class CalendarWindowTest {
         long endTime = end.toEpochMilli();
         for (long time = endTime - 1; time >= startTime; time -= 20 * 60_000) {
             assertThat(new CalendarWindow(unit, TimeZoneRules.copyFromJdk(zone)).getCutoff(time))
-                    .as("%s at time=%d", description, time)
+                    .as("%s at time=%s", description, time)
                     .isEqualTo(startTime - 1);
         }
         CalendarWindow window = new CalendarWindow(unit, TimeZoneRules.copyFromJdk(zone));

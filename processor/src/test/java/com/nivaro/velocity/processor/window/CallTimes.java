@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.window;
 
+import java.util.Locale;
+
 /** Accumulates the durations of timed benchmark sections. */
 final class CallTimes {
     private static final long SLOW_NANOS = 500_000;
@@ -21,7 +23,12 @@ final class CallTimes {
     }
 
     String formatSummary(long eventCount) {
-        return "%5.1f ns/event, longest %5d us, %d of %d over 0.5 ms"
-                .formatted((double) totalNanos / eventCount, maxNanos / 1000, slowCount, callCount);
+        return String.format(
+                Locale.ROOT,
+                "%5.1f ns/event, longest %5s us, %s of %s over 0.5 ms",
+                (double) totalNanos / eventCount,
+                maxNanos / 1000,
+                slowCount,
+                callCount);
     }
 }

@@ -101,7 +101,7 @@ final class CheckedStore implements AutoCloseable {
             expected[2 * column + 1] = sum.shiftRight(64).longValueExact();
         }
         if (!Arrays.equals(totals, expected)) {
-            assertThat(totals).as("key=%s asOf=%d", key, asOf).isEqualTo(expected);
+            assertThat(totals).as("key=%s asOf=%s", key, asOf).isEqualTo(expected);
         }
     }
 

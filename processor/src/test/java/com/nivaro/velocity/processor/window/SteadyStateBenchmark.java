@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.window;
 
 import com.nivaro.velocity.processor.memory.NativeMemory;
+import java.util.Locale;
 import java.util.SplittableRandom;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -65,7 +66,7 @@ final class SteadyStateBenchmark {
             }
         }
         long eventCount = 60_000L * eventsPerMilli;
-        System.out.printf("minute %d: cards %s; merchants %s%n", minute, formatSize(cards), formatSize(merchants));
+        System.out.printf("minute %s: cards %s; merchants %s%n", minute, formatSize(cards), formatSize(merchants));
         System.out.println("  card with totals " + owner.formatSummary(eventCount / 3));
         System.out.println("  card             " + follower.formatSummary(eventCount * 2 / 3));
         System.out.println("  merchant         " + merchant.formatSummary(eventCount));
@@ -81,7 +82,7 @@ final class SteadyStateBenchmark {
             batched.sweepFully(logTime + WINDOW_MILLIS, sweep);
         }
         System.out.printf(
-                "expiry of all keys, per key: %s; %d bytes remain%n",
+                "expiry of all keys, per key: %s; %s bytes remain%n",
                 sweep.formatSummary(keyCount), NativeMemory.getAllocatedBytes());
     }
 
@@ -100,6 +101,6 @@ final class SteadyStateBenchmark {
         long bytes = Stream.of(stores)
                 .mapToLong(each -> each.store.getAllocatedBytes())
                 .sum();
-        return "%.1fM keys in %.2f GB".formatted(keyCount / 1e6, bytes / 1e9);
+        return String.format(Locale.ROOT, "%.1fM keys in %.2f GB", keyCount / 1e6, bytes / 1e9);
     }
 }

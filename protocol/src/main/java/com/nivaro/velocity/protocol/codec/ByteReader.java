@@ -130,7 +130,7 @@ public final class ByteReader {
         int count = readVarInt();
         if (count > getRemaining()) {
             throw new MalformedDataException(
-                    "count=%d exceeds the %d bytes that remain".formatted(count, getRemaining()));
+                    "count=%s exceeds the %s bytes that remain".formatted(count, getRemaining()));
         }
         return count;
     }
@@ -166,7 +166,7 @@ public final class ByteReader {
 
     public void requireEnd() {
         if (hasRemaining()) {
-            throw new MalformedDataException("%d unexpected trailing bytes".formatted(getRemaining()));
+            throw new MalformedDataException("%s unexpected trailing bytes".formatted(getRemaining()));
         }
     }
 
@@ -192,6 +192,6 @@ public final class ByteReader {
     }
 
     private static MalformedDataException createTruncationError(int expectedBytes, int remainingBytes) {
-        return new MalformedDataException("expected %d bytes, but %d remain".formatted(expectedBytes, remainingBytes));
+        return new MalformedDataException("expected %s bytes, but %s remain".formatted(expectedBytes, remainingBytes));
     }
 }

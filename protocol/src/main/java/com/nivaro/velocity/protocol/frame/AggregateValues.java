@@ -114,7 +114,7 @@ public final class AggregateValues {
             case TAG_LOWER_BOUND -> new LowerBound(reader.readSignedVarLong());
             case TAG_TEXT -> PackedText.read(reader);
             case TAG_DOUBLE -> Double.valueOf(Double.longBitsToDouble(reader.readLong()));
-            default -> throw new MalformedDataException("unknown aggregate value tag %d".formatted(tag));
+            default -> throw new MalformedDataException("unknown aggregate value tag %s".formatted(tag));
         };
     }
 }

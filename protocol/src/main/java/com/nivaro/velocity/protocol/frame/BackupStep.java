@@ -27,7 +27,7 @@ public enum BackupStep {
     public static BackupStep read(ByteReader reader) {
         int code = reader.readByte();
         if (code >= values().length) {
-            throw new MalformedDataException("unknown backup step %d".formatted(code));
+            throw new MalformedDataException("unknown backup step %s".formatted(code));
         }
         return values()[code];
     }

@@ -38,7 +38,7 @@ public final class FrameBuffer {
         }
         int length = LittleEndian.getInt(bytes.getArray(), readOffset);
         if (length < 1 || length > maxFrameBytes) {
-            throw new MalformedDataException("frame length=%d is outside 1 to %d".formatted(length, maxFrameBytes));
+            throw new MalformedDataException("frame length=%s is outside 1 to %s".formatted(length, maxFrameBytes));
         }
         if (available < length) {
             return null;

@@ -54,7 +54,7 @@ public enum FrameType {
         int code = reader.readByte();
         FrameType type = BY_CODE[code];
         if (type == null) {
-            throw new MalformedDataException("unknown frame type %d".formatted(code));
+            throw new MalformedDataException("unknown frame type %s".formatted(code));
         }
         return type;
     }

@@ -40,7 +40,7 @@ public record Hello(Role role, int shardIndex) {
                     return role;
                 }
             }
-            throw new MalformedDataException("unknown connection role %d".formatted(code));
+            throw new MalformedDataException("unknown connection role %s".formatted(code));
         }
 
         private int getVersion() {
@@ -59,7 +59,7 @@ public record Hello(Role role, int shardIndex) {
         if (version != expectedVersion) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "protocol version %d is not supported; this node speaks version %d"
+                    "protocol version %s is not supported; this node speaks version %s"
                             .formatted(version, expectedVersion));
         }
 

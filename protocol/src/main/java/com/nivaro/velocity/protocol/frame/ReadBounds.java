@@ -14,7 +14,7 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
         if (positionCount > partitionCount) {
             throw new VelocityException(
                     ErrorCode.INVALID_TOKEN,
-                    "min_position has %d entries, but partition_count=%d".formatted(positionCount, partitionCount));
+                    "min_position has %s entries, but partition_count=%s".formatted(positionCount, partitionCount));
         }
         int[] partitions = new int[positionCount];
         long[] offsets = new long[partitions.length];
@@ -24,7 +24,7 @@ public record ReadBounds(long maxStalenessNanos, int[] partitions, long[] offset
             if (partitions[index] >= partitionCount || offsets[index] < 0) {
                 throw new VelocityException(
                         ErrorCode.INVALID_TOKEN,
-                        "min_position names partition=%d and offset=%d, which cannot exist in this cluster"
+                        "min_position names partition=%s and offset=%s, which cannot exist in this cluster"
                                 .formatted(partitions[index], offsets[index]));
             }
         }

@@ -17,7 +17,7 @@ public record EntryBatch(LogPosition previous, List<LogEntry> entries) {
         for (int ordinal = 1; ordinal <= count; ordinal++) {
             LogEntry entry = new LogEntry(previous.index() + ordinal, reader.readVarLong(), reader.readSizedBytes());
             if (entry.epoch() < lowestEpoch || entry.epoch() > senderEpoch || !EntryType.isValid(entry.payload())) {
-                throw new MalformedDataException("entry index=%d has an unknown type, or epoch=%d outside %d to %d"
+                throw new MalformedDataException("entry index=%s has an unknown type, or epoch=%s outside %s to %s"
                         .formatted(entry.index(), entry.epoch(), lowestEpoch, senderEpoch));
             }
             if (entry.payload()[0] == EntryType.CONFIGURATION) {

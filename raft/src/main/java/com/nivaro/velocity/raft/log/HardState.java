@@ -29,7 +29,7 @@ public record HardState(long epoch, int votedFor, boolean isLost, long certifica
         ByteReader reader = new ByteReader(encoded);
         int version = reader.readByte();
         if (version < 1 || version > FORMAT_VERSION) {
-            throw new MalformedDataException("hard state version=%d is not supported".formatted(version));
+            throw new MalformedDataException("hard state version=%s is not supported".formatted(version));
         }
         HardState state = new HardState(
                 reader.readVarLong(),

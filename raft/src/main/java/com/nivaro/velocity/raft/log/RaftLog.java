@@ -179,7 +179,7 @@ public final class RaftLog {
 
     public void advanceCommitIndex(long index) {
         if (index > lastIndex) {
-            throw new IllegalStateException("commitIndex=%d exceeds lastIndex=%d".formatted(index, lastIndex));
+            throw new IllegalStateException("commitIndex=%s exceeds lastIndex=%s".formatted(index, lastIndex));
         }
         commitIndex = Math.max(commitIndex, index);
     }
@@ -203,7 +203,7 @@ public final class RaftLog {
     public void installCheckpoint(RecoveryPoint point) {
         if (point.index() < appliedIndex) {
             throw new IllegalStateException(
-                    "checkpoint index=%d is before appliedIndex=%d".formatted(point.index(), appliedIndex));
+                    "checkpoint index=%s is before appliedIndex=%s".formatted(point.index(), appliedIndex));
         }
         if (point.index() <= lastIndex && !conflictsWith(point.index(), point.epoch())) {
             advanceCommitIndex(point.index());
@@ -252,7 +252,7 @@ public final class RaftLog {
 
     private void addToMemory(LogEntry entry, long writeSequence) {
         if (entry.index() != lastIndex + 1 || entry.epoch() < lastEpoch) {
-            throw new IllegalStateException("entry index=%d epoch=%d does not follow lastIndex=%d lastEpoch=%d"
+            throw new IllegalStateException("entry index=%s epoch=%s does not follow lastIndex=%s lastEpoch=%s"
                     .formatted(entry.index(), entry.epoch(), lastIndex, lastEpoch));
         }
         if (entry.index() - firstMemoryIndex == entries.length) {

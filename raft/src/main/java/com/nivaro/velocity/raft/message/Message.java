@@ -32,7 +32,7 @@ public sealed interface Message {
             case CertificateResponse.TYPE -> new CertificateResponse(epoch, reader.readLong(), reader.readLong());
             case RepairRequest.TYPE -> new RepairRequest(epoch, reader.readCounter());
             case RepairGrant.TYPE -> new RepairGrant(epoch, reader.readCounter());
-            default -> throw new MalformedDataException("raft message type=%d is unknown".formatted(type));
+            default -> throw new MalformedDataException("raft message type=%s is unknown".formatted(type));
         };
         reader.requireEnd();
         return message;

@@ -146,7 +146,7 @@ public final class Configuration {
         long distinctCount = half.stream().map(Member::nodeId).distinct().count();
         if (half.isEmpty() || half.size() > MAX_VOTER_COUNT || distinctCount != half.size()) {
             throw new IllegalArgumentException(
-                    "voters=%s must be 1 to %d distinct nodes".formatted(half, MAX_VOTER_COUNT));
+                    "voters=%s must be 1 to %s distinct nodes".formatted(half, MAX_VOTER_COUNT));
         }
     }
 
@@ -154,7 +154,7 @@ public final class Configuration {
     public static Configuration read(ByteReader reader) {
         int formatVersion = reader.readByte();
         if (formatVersion != FORMAT_VERSION) {
-            throw new MalformedDataException("configuration format=%d is not supported".formatted(formatVersion));
+            throw new MalformedDataException("configuration format=%s is not supported".formatted(formatVersion));
         }
         try {
             Configuration configuration =

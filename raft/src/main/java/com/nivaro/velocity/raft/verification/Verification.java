@@ -161,7 +161,7 @@ public final class Verification {
         if (context.getOwnMask() == 0) {
             return context.getOwnerNodeId() == NO_NODE
                     ? "new replica: waiting for an owner"
-                    : "new replica: catching up with the log of node %d".formatted(context.getOwnerNodeId());
+                    : "new replica: catching up with the log of node %s".formatted(context.getOwnerNodeId());
         }
         int sourceId = findCopySource();
         boolean lacksSource = sourceId == NO_NODE && (isSuperseded() || isBehind(log.getLastPosition()));
@@ -182,7 +182,7 @@ public final class Verification {
         }
         return sourceId == NO_NODE
                 ? "verifying that this disk is current"
-                : "catching up with the log of node %d".formatted(sourceId);
+                : "catching up with the log of node %s".formatted(sourceId);
     }
 
     private void sendRequests() {

@@ -112,7 +112,7 @@ final class BackupDownload {
                 }
                 String cause = failure instanceof EOFException ? "the connection was closed" : failure.toString();
                 throw new IOException(
-                        "cannot copy partition=%d from node id=%d: %s".formatted(partition, node.id(), cause), failure);
+                        "cannot copy partition=%s from node id=%s: %s".formatted(partition, node.id(), cause), failure);
             }
         }
         return node;

@@ -147,7 +147,7 @@ public final class BackupRun {
         List<BackupReceiver.Result> results;
         try {
             results = download.downloadFiles(() -> options.progressListener()
-                    .accept("%d of %d MiB, of which %d MiB were already in the target"
+                    .accept("%s of %s MiB, of which %s MiB were already in the target"
                             .formatted(
                                     (download.getCopiedBytes() + download.getReusedBytes()) >> 20,
                                     totalBytes >> 20,
@@ -213,7 +213,7 @@ public final class BackupRun {
                 }
                 stepTimeout = timeout.multipliedBy(2);
                 throw new IOException(
-                        "node id=%d has not completed step=%s within %d s".formatted(nodeId, step, timeout.toSeconds()),
+                        "node id=%s has not completed step=%s within %s s".formatted(nodeId, step, timeout.toSeconds()),
                         failure);
             }
         }

@@ -113,7 +113,7 @@ public final class BackupServer implements AutoCloseable {
         if (findSnapshot(ticket, partition) == null) {
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
-                    "the node retains no files of partition=%d for this backup".formatted(partition));
+                    "the node retains no files of partition=%s for this backup".formatted(partition));
         }
         return streams -> {
             try {

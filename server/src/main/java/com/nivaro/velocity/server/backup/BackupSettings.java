@@ -17,7 +17,7 @@ public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas)
         ByteReader reader = new ByteReader(encoded);
         int version = reader.readByte();
         if (version != FORMAT_VERSION) {
-            throw new MalformedDataException("the backup's settings have version=%d, but this release reads %d"
+            throw new MalformedDataException("the backup's settings have version=%s, but this release reads %s"
                     .formatted(version, FORMAT_VERSION));
         }
         BackupSettings settings = new BackupSettings(reader.readLong(), reader.readList(SchemaSource::read));

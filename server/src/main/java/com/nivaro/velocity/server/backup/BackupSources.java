@@ -55,7 +55,7 @@ final class BackupSources {
                             .thenComparing(replica -> replica.nodeId() == partition.ownerNodeId())
                             .thenComparing(replica -> partitionCountByNodeId.getOrDefault(replica.nodeId(), 0)))
                     .map(ClusterStatus.Replica::nodeId)
-                    .orElseThrow(() -> new IOException("partition=%d has no current replica; see `velocity status`"
+                    .orElseThrow(() -> new IOException("partition=%s has no current replica; see `velocity status`"
                             .formatted(partition.partition())));
             nodeIds.add(nodeId);
             partitionCountByNodeId.merge(nodeId, 1, Integer::sum);

@@ -78,7 +78,7 @@ final class ConfigSection {
         if (getValue(key) instanceof Integer value && value >= minimum && value <= maximum) {
             return value;
         }
-        throw createValueError(key, "an integer from %d to %d".formatted(minimum, maximum));
+        throw createValueError(key, "an integer from %s to %s".formatted(minimum, maximum));
     }
 
     boolean getBoolean(String key) {
@@ -121,7 +121,7 @@ final class ConfigSection {
         }
         List<ConfigSection> sections = new ArrayList<>();
         for (Object element : elements) {
-            sections.add(new ConfigSection("%s: %s[%d]".formatted(location, key, sections.size()), element, knownKeys));
+            sections.add(new ConfigSection("%s: %s[%s]".formatted(location, key, sections.size()), element, knownKeys));
         }
         return sections;
     }

@@ -86,7 +86,7 @@ public record NodeConfig(
         NodeAddress node = layout.getNodes().stream()
                 .filter(candidate -> candidate.id() == nodeId)
                 .findFirst()
-                .orElseThrow(() -> root.createError("node_id=%d is not listed in nodes".formatted(nodeId)));
+                .orElseThrow(() -> root.createError("node_id=%s is not listed in nodes".formatted(nodeId)));
         InetSocketAddress listenAddress = resolveAddress(root, "listen_address", node.host(), node.port());
         InetSocketAddress httpAddress = resolveAddress(root, "http_address", "127.0.0.1", listenAddress.getPort() + 1);
         SecurityConfig.requireProtection(root, "listen_address", listenAddress);
@@ -173,7 +173,7 @@ public record NodeConfig(
                     : InetSocketAddress.createUnresolved(defaultHost, defaultPort);
         } catch (IllegalArgumentException exception) {
             throw root.createError(
-                    "%s needs a value, because its default port %d is invalid".formatted(key, defaultPort));
+                    "%s needs a value, because its default port %s is invalid".formatted(key, defaultPort));
         }
         InetSocketAddress resolved = new InetSocketAddress(address.getHostString(), address.getPort());
         if (resolved.isUnresolved()) {

@@ -38,7 +38,7 @@ public record NodeIdentity(UUID clusterId, int nodeId, int partitionCount, long 
         }
         int version = reader.readVarInt();
         if (version != FORMAT_VERSION) {
-            throw new ConfigException("the data directory has format version %d, but this release reads version %d"
+            throw new ConfigException("the data directory has format version %s, but this release reads version %s"
                     .formatted(version, FORMAT_VERSION));
         }
         int nodeId = reader.readVarInt();

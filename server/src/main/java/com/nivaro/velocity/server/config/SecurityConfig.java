@@ -60,7 +60,7 @@ public record SecurityConfig(
             return;
         }
         String problem =
-                "%s=%s:%d is not a loopback address".formatted(key, address.getHostString(), address.getPort());
+                "%s=%s:%s is not a loopback address".formatted(key, address.getHostString(), address.getPort());
         if (!root.hasKey("tls") && !isEnabled(root, "allow_plaintext")) {
             throw root.createError(problem + "; add a tls section, or set allow_plaintext: true");
         }
@@ -101,7 +101,7 @@ public record SecurityConfig(
             String text = Files.readString(file).strip();
             if (text.length() < ClusterSecret.MIN_LENGTH) {
                 throw root.createError(
-                        "secret_file=%s must hold at least %d random characters; use `openssl rand -hex 32`"
+                        "secret_file=%s must hold at least %s random characters; use `openssl rand -hex 32`"
                                 .formatted(file, ClusterSecret.MIN_LENGTH));
             }
             return new ClusterSecret(text);

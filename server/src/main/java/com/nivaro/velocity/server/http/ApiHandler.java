@@ -161,7 +161,7 @@ final class ApiHandler {
             String stream, String decision, RequestTarget target, HttpHeaders headers, ByteWriter body) {
         List<String> keys = headers.getAll(IDEMPOTENCY_KEY_HEADER);
         if (keys.size() != 1) {
-            throw StrictJsonReader.createInputError("header '%s' is required exactly once, but occurs %d times"
+            throw StrictJsonReader.createInputError("header '%s' is required exactly once, but occurs %s times"
                     .formatted(IDEMPOTENCY_KEY_HEADER, keys.size()));
         }
         String idempotencyKey = RequestTarget.decodeUtf8(keys.getFirst(), IDEMPOTENCY_KEY_HEADER);

@@ -292,10 +292,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private Problem describeExhaustedBudget(ErrorCode code) {
         return Problem.of(
                 code,
-                "large bodies and responses exceed this node's limit of %d bytes".formatted(budget.getLimitBytes()));
+                "large bodies and responses exceed this node's limit of %s bytes".formatted(budget.getLimitBytes()));
     }
 
     private static Problem describeOversizedBody() {
-        return Problem.of(ErrorCode.TOO_LARGE, "the body exceeds the limit of %d bytes".formatted(MAX_BODY_BYTES));
+        return Problem.of(ErrorCode.TOO_LARGE, "the body exceeds the limit of %s bytes".formatted(MAX_BODY_BYTES));
     }
 }

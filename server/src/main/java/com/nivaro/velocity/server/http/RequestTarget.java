@@ -74,7 +74,7 @@ record RequestTarget(List<String> segments, Map<String, List<String>> parameters
         }
         if (value < min || value > max) {
             throw StrictJsonReader.createInputError(
-                    "query parameter '%s' must be an integer from %d to %d".formatted(name, min, max));
+                    "query parameter '%s' must be an integer from %s to %s".formatted(name, min, max));
         }
         return value;
     }

@@ -49,7 +49,7 @@ final class StrictJsonReader {
             throw createInputError("the body is not valid JSON"
                     + (location == null
                             ? ""
-                            : " at line %d, column %d".formatted(location.getLineNr(), location.getColumnNr())));
+                            : " at line %s, column %s".formatted(location.getLineNr(), location.getColumnNr())));
         }
     }
 
@@ -111,7 +111,7 @@ final class StrictJsonReader {
     long readLong(String name) {
         requireToken(JsonToken.VALUE_NUMBER_INT, name, "an integer without a fraction or exponent");
         if (parser.getNumberType() == JsonParser.NumberType.BIG_INTEGER) {
-            throw createInputError("'%s' is outside %d to %d".formatted(name, Long.MIN_VALUE, Long.MAX_VALUE));
+            throw createInputError("'%s' is outside %s to %s".formatted(name, Long.MIN_VALUE, Long.MAX_VALUE));
         }
         return parser.getLongValue();
     }
@@ -142,7 +142,7 @@ final class StrictJsonReader {
     private static void requireCount(String name, int count, int maxCount) {
         if (count > maxCount) {
             throw new VelocityException(
-                    ErrorCode.TOO_LARGE, "'%s' exceeds the limit of %d elements".formatted(name, maxCount));
+                    ErrorCode.TOO_LARGE, "'%s' exceeds the limit of %s elements".formatted(name, maxCount));
         }
     }
 }

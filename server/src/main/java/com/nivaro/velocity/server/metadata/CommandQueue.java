@@ -56,7 +56,7 @@ final class CommandQueue {
                 if (stateBytes > MAX_STATE_BYTES) {
                     refusal = new VelocityException(
                             ErrorCode.TOO_LARGE,
-                            "the cluster's metadata would have %d bytes; the limit is %d"
+                            "the cluster's metadata would have %s bytes; the limit is %s"
                                     .formatted(stateBytes, MAX_STATE_BYTES));
                 }
             } catch (VelocityException exception) {
@@ -90,7 +90,7 @@ final class CommandQueue {
             submissions.add(submission);
         } else {
             submission.result.completeExceptionally(new VelocityException(
-                    ErrorCode.OVERLOADED, "%d metadata commands are waiting".formatted(MAX_QUEUED_COMMANDS)));
+                    ErrorCode.OVERLOADED, "%s metadata commands are waiting".formatted(MAX_QUEUED_COMMANDS)));
         }
     }
 

@@ -95,7 +95,7 @@ final class MetadataCommands {
                     .filter(partition -> draining.hasReplica(partition, nodeId))
                     .count();
             if (replicaCount > 0) {
-                throw createRefusal("node %d holds %d replicas; move them with `velocity node drain %d` first"
+                throw createRefusal("node %s holds %s replicas; move them with `velocity node drain %s` first"
                         .formatted(nodeId, replicaCount, nodeId));
             }
             layout = layout.withoutNode(nodeId);
@@ -113,14 +113,14 @@ final class MetadataCommands {
     private static ClusterLayout markDraining(ClusterLayout layout, int nodeId) {
         NodeAddress node = layout.findNode(nodeId);
         if (node == null) {
-            throw createRefusal("node id=%d is not in the cluster".formatted(nodeId));
+            throw createRefusal("node id=%s is not in the cluster".formatted(nodeId));
         }
         if (layout.getNodes().stream()
                 .noneMatch(other -> other.id() != nodeId
                         && other.zone().equals(node.zone())
                         && layout.getNodeState(other.id()) == NodeState.ACTIVE)) {
-            throw createRefusal(("node %d is the last active node of zone %s, and every partition needs a replica "
-                            + "there; add a node to that zone first, or use `velocity node replace %d`")
+            throw createRefusal(("node %s is the last active node of zone %s, and every partition needs a replica "
+                            + "there; add a node to that zone first, or use `velocity node replace %s`")
                     .formatted(nodeId, node.zone(), nodeId));
         }
         return layout.withNode(node, NodeState.DRAINING);
@@ -128,10 +128,10 @@ final class MetadataCommands {
 
     private static void requireValidNode(ClusterLayout layout, List<Integer> removedNodeIds, NodeAddress node) {
         if (node.id() <= NodeAddress.NO_NODE) {
-            throw createRefusal("node id=%d must be positive".formatted(node.id()));
+            throw createRefusal("node id=%s must be positive".formatted(node.id()));
         }
         if (removedNodeIds.contains(node.id())) {
-            throw createRefusal("node id=%d was removed, and ids are not reused".formatted(node.id()));
+            throw createRefusal("node id=%s was removed, and ids are not reused".formatted(node.id()));
         }
         if (!layout.getZones().contains(node.zone())) {
             throw createRefusal("zone '%s' is not one of %s".formatted(node.zone(), layout.getZones()));
@@ -140,19 +140,19 @@ final class MetadataCommands {
                 || node.host().length() > MAX_HOST_LENGTH
                 || node.port() < 1
                 || node.port() > MAX_PORT) {
-            throw createRefusal("the address of node %d needs a host of 1 to %d characters and a port from 1 to %d"
+            throw createRefusal("the address of node %s needs a host of 1 to %s characters and a port from 1 to %s"
                     .formatted(node.id(), MAX_HOST_LENGTH, MAX_PORT));
         }
         for (NodeAddress other : layout.getNodes()) {
             if (other.id() == node.id() && !other.zone().equals(node.zone())) {
-                throw createRefusal("node id=%d is already in zone %s".formatted(node.id(), other.zone()));
+                throw createRefusal("node id=%s is already in zone %s".formatted(node.id(), other.zone()));
             }
             if (other.id() != node.id() && other.host().equals(node.host()) && other.port() == node.port()) {
-                throw createRefusal("address %s:%d is used by node %d".formatted(node.host(), node.port(), other.id()));
+                throw createRefusal("address %s:%s is used by node %s".formatted(node.host(), node.port(), other.id()));
             }
         }
         if (layout.findNode(node.id()) == null && layout.getNodes().size() >= MAX_NODE_COUNT) {
-            throw createRefusal("the cluster has its limit of %d nodes".formatted(MAX_NODE_COUNT));
+            throw createRefusal("the cluster has its limit of %s nodes".formatted(MAX_NODE_COUNT));
         }
     }
 

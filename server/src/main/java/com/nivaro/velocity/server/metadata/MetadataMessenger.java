@@ -31,7 +31,7 @@ final class MetadataMessenger {
                     return type;
                 }
             }
-            throw new MalformedDataException("unknown metadata message type %d".formatted(code));
+            throw new MalformedDataException("unknown metadata message type %s".formatted(code));
         }
     }
 

@@ -170,7 +170,7 @@ public final class MetadataService {
         ClusterLayout oldLayout = state.layout();
         if (!candidate.layout().getClusterId().equals(oldLayout.getClusterId())
                 || candidate.layout().getPartitionCount() != oldLayout.getPartitionCount()) {
-            throw new MalformedDataException("the metadata belongs to cluster %s with %d partitions"
+            throw new MalformedDataException("the metadata belongs to cluster %s with %s partitions"
                     .formatted(
                             candidate.layout().getClusterId(),
                             candidate.layout().getPartitionCount()));

@@ -25,7 +25,7 @@ record NodeReport(
         int shardCount = reader.readVarInt();
         if (shardCount < 1 || shardCount > Limits.MAX_PARTITION_COUNT) {
             throw new MalformedDataException(
-                    "shard_count=%d is outside 1 to %d".formatted(shardCount, Limits.MAX_PARTITION_COUNT));
+                    "shard_count=%s is outside 1 to %s".formatted(shardCount, Limits.MAX_PARTITION_COUNT));
         }
         return new NodeReport(
                 shardCount,

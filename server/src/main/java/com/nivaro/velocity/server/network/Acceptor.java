@@ -153,7 +153,7 @@ public final class Acceptor implements AutoCloseable {
             if (clientCount.get() >= descriptors.clientCount()) {
                 throw new VelocityException(
                         ErrorCode.OVERLOADED,
-                        "the node has its limit of %d clients".formatted(descriptors.clientCount()));
+                        "the node has its limit of %s clients".formatted(descriptors.clientCount()));
             }
             clientCount.incrementAndGet();
             channel.closeFuture().addListener(closed -> clientCount.decrementAndGet());

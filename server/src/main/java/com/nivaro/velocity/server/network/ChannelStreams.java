@@ -143,7 +143,7 @@ public final class ChannelStreams implements AutoCloseable {
             try {
                 byte[] next = chunks.poll(TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
                 if (next == null) {
-                    throw new SocketTimeoutException("nothing was received for %d ms".formatted(TIMEOUT_MILLIS));
+                    throw new SocketTimeoutException("nothing was received for %s ms".formatted(TIMEOUT_MILLIS));
                 }
                 ended = next.length == 0;
                 chunk = new ByteArrayInputStream(next);
@@ -165,7 +165,7 @@ public final class ChannelStreams implements AutoCloseable {
                     channel.writeAndFlush(Sockets.ALLOCATOR.directBuffer(length).writeBytes(source, offset, length));
             try {
                 if (!sent.await(TIMEOUT_MILLIS)) {
-                    throw new SocketTimeoutException("nothing could be sent for %d ms".formatted(TIMEOUT_MILLIS));
+                    throw new SocketTimeoutException("nothing could be sent for %s ms".formatted(TIMEOUT_MILLIS));
                 }
             } catch (InterruptedException exception) {
                 throw restoreInterruption();

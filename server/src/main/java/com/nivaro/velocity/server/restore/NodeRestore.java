@@ -127,7 +127,7 @@ public final class NodeRestore {
 
     private void requireMatchingConfig(NodeConfig config) {
         if (config.layout().getPartitionCount() != catalog.getPartitionCount()) {
-            throw new ConfigException("the backup has partition_count=%d, but the configuration has %d"
+            throw new ConfigException("the backup has partition_count=%s, but the configuration has %s"
                     .formatted(catalog.getPartitionCount(), config.layout().getPartitionCount()));
         }
         settings.requireMatch(config, schema);
@@ -156,7 +156,7 @@ public final class NodeRestore {
             for (int partition : config.getPartitions()) {
                 tasks.add(pool.submit(() -> {
                     partitions.put(partition, restorePartition(storage, partition));
-                    progressListener.accept("node %d: restored partition %d".formatted(config.nodeId(), partition));
+                    progressListener.accept("node %s: restored partition %s".formatted(config.nodeId(), partition));
                     return partition;
                 }));
             }

@@ -51,7 +51,7 @@ public final class StoredBackups {
      */
     public Pruning pruneBackups(int keptCount) throws IOException {
         if (keptCount < 1) {
-            throw new IllegalArgumentException("keep=%d must be at least 1".formatted(keptCount));
+            throw new IllegalArgumentException("keep=%s must be at least 1".formatted(keptCount));
         }
         // Checked first, so that locking creates nothing in a directory that was named by mistake.
         directory.selectIds(null);

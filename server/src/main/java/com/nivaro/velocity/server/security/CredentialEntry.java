@@ -50,7 +50,7 @@ public record CredentialEntry(String name, String hash, List<String> grants) {
                 entries.add(entry);
             } catch (IllegalArgumentException exception) {
                 throw new IllegalArgumentException(
-                        "%s:%d: %s".formatted(sourceName, index + 1, exception.getMessage()), exception);
+                        "%s:%s: %s".formatted(sourceName, index + 1, exception.getMessage()), exception);
             }
         }
         return entries;

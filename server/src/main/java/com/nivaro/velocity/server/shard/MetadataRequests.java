@@ -35,7 +35,7 @@ final class MetadataRequests {
     void receiveRequest(ClientSession session, FrameType type, long requestId, long deadlineNanos, ByteReader body) {
         if (pendingCount >= MAX_PENDING_COMMANDS) {
             throw new VelocityException(
-                    ErrorCode.OVERLOADED, "%d metadata requests are waiting".formatted(MAX_PENDING_COMMANDS));
+                    ErrorCode.OVERLOADED, "%s metadata requests are waiting".formatted(MAX_PENDING_COMMANDS));
         }
         switch (type) {
             case READ_METADATA -> Responses.writeAnswer(session.beginResponse(), requestId, view::writeState);

@@ -28,7 +28,7 @@ public record MetadataFile(Path path) {
         }
         int version = reader.readVarInt();
         if (version != FORMAT_VERSION) {
-            throw new ConfigException("%s has format version %d, but this release reads version %d"
+            throw new ConfigException("%s has format version %s, but this release reads version %s"
                     .formatted(path, version, FORMAT_VERSION));
         }
         return MetadataSnapshot.read(reader);

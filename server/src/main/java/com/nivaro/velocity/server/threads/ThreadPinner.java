@@ -61,7 +61,7 @@ public final class ThreadPinner {
         callWithMask(findFunction("sched_getaffinity", AFFINITY_DESCRIPTOR), CALLING_THREAD, mask);
         cpus = BitSet.valueOf(mask).stream().toArray();
         if (cpus.length < shardCount + MIN_OTHER_CPU_COUNT) {
-            throw new IllegalArgumentException("pin_threads with shard_count=%d needs %d CPUs, but the process has %d"
+            throw new IllegalArgumentException("pin_threads with shard_count=%s needs %s CPUs, but the process has %s"
                     .formatted(shardCount, shardCount + MIN_OTHER_CPU_COUNT, cpus.length));
         }
     }

@@ -104,7 +104,7 @@ public final class NodeTls implements ClientTls, AutoCloseable {
         }
         throw new VelocityException(
                 ErrorCode.INCOMPATIBLE,
-                "the sender claims to be node %d on %s, but %s".formatted(node.id(), node.host(), problem));
+                "the sender claims to be node %s on %s, but %s".formatted(node.id(), node.host(), problem));
     }
 
     @Override

@@ -154,7 +154,7 @@ class HardLimitApiTest {
     void deletesAnExpiredEventFromAnIdlePartitionAndKeepsItsDecision() throws IOException {
         String agent = "an agent that no other record contains";
         String logins = "/v1/streams/logins";
-        String event = "{'id':'l1','time':%d,'fields':{'user':'u','agent':'%s'}}"
+        String event = "{'id':'l1','time':%s,'fields':{'user':'u','agent':'%s'}}"
                 .formatted(System.currentTimeMillis() + 3_000, agent);
         String review = "{'key':'u','event_id':'l1'}";
         http.post(logins + "/events" + TIMEOUT, event).requireOk();
@@ -192,7 +192,7 @@ class HardLimitApiTest {
     }
 
     private static String formatCharge(String id, long amount, String extraMembers) {
-        return "{'id':'%s','decision':'authorize','fields':{'card':'c1','merchant':'m','amount':%d}%s}"
+        return "{'id':'%s','decision':'authorize','fields':{'card':'c1','merchant':'m','amount':%s}%s}"
                 .formatted(id, amount, extraMembers);
     }
 }

@@ -261,7 +261,7 @@ class HttpApiTest {
     }
 
     private static String formatEvent(String id, String card, String merchant, long amount) {
-        return "{'id':'%s','fields':{'card':'%s','merchant':'%s','amount':%d}}".formatted(id, card, merchant, amount);
+        return "{'id':'%s','fields':{'card':'%s','merchant':'%s','amount':%s}}".formatted(id, card, merchant, amount);
     }
 
     private static JsonNode readKey(String path, String extraQuery) throws IOException {
@@ -270,6 +270,6 @@ class HttpApiTest {
 
     private static void assertAggregates(JsonNode answer, long expectedCount, long expectedSpend) {
         assertThat(answer.get("aggregates"))
-                .hasToString("{\"count_5m\":%d,\"spend_5m\":%d}".formatted(expectedCount, expectedSpend));
+                .hasToString("{\"count_5m\":%s,\"spend_5m\":%s}".formatted(expectedCount, expectedSpend));
     }
 }

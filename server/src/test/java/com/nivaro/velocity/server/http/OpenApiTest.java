@@ -169,7 +169,7 @@ class OpenApiTest {
                 .contains("outcome", "reason", "decision_id", "state");
         String events = IntStream.rangeClosed(0, 101)
                 .mapToObj(index ->
-                        "{'id':'b','fields':{'card':'b%d','merchant':'m','amount':1,'device':'d'}},".formatted(index))
+                        "{'id':'b','fields':{'card':'b%s','merchant':'m','amount':1,'device':'d'}},".formatted(index))
                 .collect(Collectors.joining());
         JsonNode results = post("/events/batch", "{'events':[" + events + formatEvent("b", "c1", -1, "") + "]}")
                 .requireOk()
@@ -248,7 +248,7 @@ class OpenApiTest {
     }
 
     private static String formatEvent(String id, String card, long amount, String otherMembers) {
-        return "{'id':'%s','fields':{'card':'%s','merchant':'m','amount':%d}%s}"
+        return "{'id':'%s','fields':{'card':'%s','merchant':'m','amount':%s}%s}"
                 .formatted(id, card, amount, otherMembers);
     }
 }

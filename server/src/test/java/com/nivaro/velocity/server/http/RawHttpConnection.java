@@ -51,7 +51,7 @@ final class RawHttpConnection implements AutoCloseable {
 
     /** Formats a request. Single quotes in {@code body} stand for double quotes. */
     static String formatRequest(String method, String target, String body, String... headers) {
-        return "%s %s HTTP/1.1\r\n%sContent-Length: %d\r\n\r\n%s"
+        return "%s %s HTTP/1.1\r\n%sContent-Length: %s\r\n\r\n%s"
                 .formatted(
                         method,
                         target,

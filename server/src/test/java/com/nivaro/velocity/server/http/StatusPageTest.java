@@ -163,7 +163,7 @@ class StatusPageTest {
     }
 
     private String getPageUrl() {
-        return "http://127.0.0.1:%d/".formatted(cluster.getHttpPort(1));
+        return "http://127.0.0.1:%s/".formatted(cluster.getHttpPort(1));
     }
 
     private void submitText(String inputId, String text) {

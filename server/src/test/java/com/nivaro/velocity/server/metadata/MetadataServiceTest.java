@@ -49,7 +49,7 @@ class MetadataServiceTest {
                         .map(node -> node.snapshot.state())
                         .allMatch(state -> state.version() >= planned.version() && state.countRemainingMoves() == 0));
                 assertThat(group.nodes.getFirst().snapshot.state().layout().getReplicas(METADATA_PARTITION))
-                        .as("seed %d", seed)
+                        .as("seed %s", seed)
                         .containsExactlyInAnyOrderElementsOf(kept);
             }
             installedSnapshotCount += group.nodes.stream()
@@ -169,7 +169,7 @@ class MetadataServiceTest {
         void runUntil(BooleanSupplier condition) {
             while (!condition.getAsBoolean()) {
                 if (++step > MAX_STEP_COUNT) {
-                    throw new AssertionError("seed %d makes no progress".formatted(seed));
+                    throw new AssertionError("seed %s makes no progress".formatted(seed));
                 }
                 nodes.forEach(this::runNode);
             }
@@ -209,7 +209,7 @@ class MetadataServiceTest {
             ByteWriter writer = new ByteWriter();
             state.write(writer);
             assertThat(encodingsByVersion.computeIfAbsent(state.version(), _ -> writer.toByteArray()))
-                    .as("version %d with seed %d", state.version(), seed)
+                    .as("version %s with seed %s", state.version(), seed)
                     .isEqualTo(writer.toByteArray());
         }
     }

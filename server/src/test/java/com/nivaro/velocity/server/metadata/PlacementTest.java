@@ -363,7 +363,7 @@ class PlacementTest {
             for (NodeAddress node : layout.getReplicas(partition)) {
                 shards.add(layout.getShardIndex(partition, node.id(), SHARD_COUNT));
             }
-            assertThat(shards).as("shards of partition %d", partition).hasSize(1);
+            assertThat(shards).as("shards of partition %s", partition).hasSize(1);
         }
         assertThat(PlacementPlanner.computePlan(layout, observations)).isEmpty();
     }

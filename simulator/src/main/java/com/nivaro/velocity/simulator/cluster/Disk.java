@@ -237,7 +237,7 @@ public final class Disk {
 
     private void replaceFiles(long sequence, ClusterLayout newLayout, List<PartitionFiles> newFiles) {
         if (node.isRunning()) {
-            throw new IllegalStateException("node id=%d must be stopped first".formatted(node.getId()));
+            throw new IllegalStateException("node id=%s must be stopped first".formatted(node.getId()));
         }
         files = new ArrayList<>(newFiles);
         layout = newLayout;

@@ -40,7 +40,7 @@ final class PartitionFiles {
     void appendEntry(LogEntry entry) {
         if (entry.index() > getEndIndex()) {
             throw new IllegalStateException(
-                    "entry index=%d leaves a gap after index=%d".formatted(entry.index(), getEndIndex() - 1));
+                    "entry index=%s leaves a gap after index=%s".formatted(entry.index(), getEndIndex() - 1));
         }
         firstIndex = Math.min(firstIndex, entry.index());
         entries.subList((int) (entry.index() - firstIndex), entries.size()).clear();

@@ -39,29 +39,29 @@ public final class SimulatedCluster implements AutoCloseable {
                 primary_key: card
                 aggregates:
                   card:
-                    short_count: {function: count, window: %1$dms}
-                    short_spend: {function: sum, field: amount, window: %1$dms}
-                    long_count: {function: count, window: %2$dms}
-                    long_spend: {function: sum, field: amount, window: %2$dms}
+                    short_count: {function: count, window: %1$sms}
+                    short_spend: {function: sum, field: amount, window: %1$sms}
+                    long_count: {function: count, window: %2$sms}
+                    long_spend: {function: sum, field: amount, window: %2$sms}
                     refunded_total: {function: sum, field: refunded, window: lifetime}
-                    unrefunded_count: {function: count, window: %1$dms, where: event.refunded == 0}
-                    mean_refund: {function: avg, field: refunded, window: %1$dms, resolution: %3$dms}
-                    smallest: {function: min, field: amount, window: %1$dms}
-                    largest: {function: max, field: amount, window: %1$dms, resolution: %3$dms}
-                    merchants: {function: count_distinct, field: merchant, window: %1$dms, cap: %4$d}
-                    first_merchant: {function: first, field: merchant, window: %1$dms, resolution: %3$dms}
+                    unrefunded_count: {function: count, window: %1$sms, where: event.refunded == 0}
+                    mean_refund: {function: avg, field: refunded, window: %1$sms, resolution: %3$sms}
+                    smallest: {function: min, field: amount, window: %1$sms}
+                    largest: {function: max, field: amount, window: %1$sms, resolution: %3$sms}
+                    merchants: {function: count_distinct, field: merchant, window: %1$sms, cap: %4$s}
+                    first_merchant: {function: first, field: merchant, window: %1$sms, resolution: %3$sms}
                     last_merchant: {function: last, field: merchant, window: lifetime}
                   merchant:
-                    short_count: {function: count, window: %1$dms}
-                    short_spend: {function: sum, field: amount, window: %1$dms}
-                    long_count: {function: count, window: %2$dms}
-                    long_spend: {function: sum, field: amount, window: %2$dms}
+                    short_count: {function: count, window: %1$sms}
+                    short_spend: {function: sum, field: amount, window: %1$sms}
+                    long_count: {function: count, window: %2$sms}
+                    long_spend: {function: sum, field: amount, window: %2$sms}
                     refunded_total: {function: sum, field: refunded, window: lifetime}
-                    unrefunded_count: {function: count, window: %1$dms, where: event.refunded == 0}
-                    mean_refund: {function: avg, field: refunded, window: %1$dms, resolution: %3$dms}
-                    smallest: {function: min, field: amount, window: %1$dms}
-                    largest: {function: max, field: amount, window: %1$dms, resolution: %3$dms}
-                    cards: {function: count_distinct, field: card, window: %1$dms, cap: %4$d}
+                    unrefunded_count: {function: count, window: %1$sms, where: event.refunded == 0}
+                    mean_refund: {function: avg, field: refunded, window: %1$sms, resolution: %3$sms}
+                    smallest: {function: min, field: amount, window: %1$sms}
+                    largest: {function: max, field: amount, window: %1$sms, resolution: %3$sms}
+                    cards: {function: count_distinct, field: card, window: %1$sms, cap: %4$s}
                 decisions:
                   refund:
                     target: event
@@ -88,7 +88,7 @@ public final class SimulatedCluster implements AutoCloseable {
                     update: {available: "state.available - event.amount"}
                     on_decline: {declined: "true"}
               sessions:
-                retention: %5$dms
+                retention: %5$sms
                 fields: {card: string}
                 primary_key: card
             """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP, RETENTION_MILLIS),

@@ -51,7 +51,7 @@ public record BackupCatalog(
         int version = in.readInt();
         if (version < 1 || version > FORMAT_VERSION) {
             throw new MalformedDataException(
-                    "format version=%d, but this release reads 1 to %d".formatted(version, FORMAT_VERSION));
+                    "format version=%s, but this release reads 1 to %s".formatted(version, FORMAT_VERSION));
         }
         var catalog = new BackupCatalog(
                 new UUID(in.readLong(), in.readLong()),

@@ -180,7 +180,7 @@ public record BackupDirectory(Path root) {
                 .filter(file -> file.name().equals(BackupFile.ENTRIES_NAME))
                 .findFirst()
                 .orElseThrow(() -> new DamagedStoreException(
-                        "backup id=%s lists no entries for partition=%d".formatted(catalog.getId(), partition)));
+                        "backup id=%s lists no entries for partition=%s".formatted(catalog.getId(), partition)));
         ChunkFile.readChunks(getPartitionDirectory(partition).resolve(entries.getStoredName()), consumer);
     }
 

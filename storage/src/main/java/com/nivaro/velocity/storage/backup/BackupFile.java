@@ -13,6 +13,7 @@ import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HexFormat;
+import java.util.Locale;
 import java.util.zip.CRC32C;
 
 /**
@@ -56,7 +57,7 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
 
     /** Returns the stored name of a file without its last part, which is the checksum or {@code partial}. */
     static String formatStem(String name, long fingerprint) {
-        return "%s.%016x.".formatted(name.replace('/', '_'), fingerprint);
+        return String.format(Locale.ROOT, "%s.%016x.", name.replace('/', '_'), fingerprint);
     }
 
     static BackupFile readFrom(ByteReader in) {
@@ -89,7 +90,7 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
         }
         if (Files.size(path) != byteCount) {
             throw new DamagedStoreException(
-                    "%s has %d bytes, expected %d".formatted(path, Files.size(path), byteCount));
+                    "%s has %s bytes, expected %s".formatted(path, Files.size(path), byteCount));
         }
     }
 }

@@ -69,7 +69,7 @@ public final class BackupReceiver {
             var listing = new ByteReader(stream.receiveMessage());
             int version = listing.readByte();
             if (version != TransferStream.VERSION) {
-                throw new MalformedDataException("version=%d, expected %d".formatted(version, TransferStream.VERSION));
+                throw new MalformedDataException("version=%s, expected %s".formatted(version, TransferStream.VERSION));
             }
             byte[] settings = listing.readSizedBytes();
             List<Offer> offers = listing.readList(in -> new Offer(TransferFile.readFrom(in), in.readLong()));

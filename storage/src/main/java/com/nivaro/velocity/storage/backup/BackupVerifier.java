@@ -60,7 +60,7 @@ public final class BackupVerifier {
             try {
                 directory.verifyStructure(partition, files);
             } catch (IOException failure) {
-                problems.add("partition=%d of backup id=%s cannot be opened: %s"
+                problems.add("partition=%s of backup id=%s cannot be opened: %s"
                         .formatted(partition, catalog.getId(), failure.getMessage()));
             }
         }

@@ -100,7 +100,7 @@ final class CheckpointReceiver {
     private void prepareDirectory(List<TransferFile> files) throws IOException {
         Set<String> names = files.stream().map(TransferFile::name).collect(Collectors.toSet());
         if (names.size() < files.size()) {
-            throw new MalformedDataException("%d files have only %d names".formatted(files.size(), names.size()));
+            throw new MalformedDataException("%s files have only %s names".formatted(files.size(), names.size()));
         }
         Files.createDirectories(directory.resolve(RecordDatabase.DIRECTORY_NAME));
         for (TransferFile existing : TransferFile.listFiles(directory)) {

@@ -90,7 +90,7 @@ final class CheckpointSender {
             int version = request.readByte();
             if (version != TransferStream.VERSION) {
                 throw new IOException(
-                        "transfer request has version=%d, expected %d".formatted(version, TransferStream.VERSION));
+                        "transfer request has version=%s, expected %s".formatted(version, TransferStream.VERSION));
             }
             return request.readVarLong();
         } catch (MalformedDataException cause) {

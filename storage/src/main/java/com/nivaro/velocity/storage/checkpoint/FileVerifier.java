@@ -43,7 +43,7 @@ public final class FileVerifier {
         // RocksDB takes damage at the end of a MANIFEST for an interrupted write, and opens an earlier state.
         long sequence = RecordDatabase.readSequenceOfCopy(directory.resolve(RecordDatabase.DIRECTORY_NAME));
         if (sequence != manifest.recordSequence()) {
-            throw new DamagedStoreException("%s has the records of sequence=%d, expected %d"
+            throw new DamagedStoreException("%s has the records of sequence=%s, expected %s"
                     .formatted(directory, sequence, manifest.recordSequence()));
         }
     }

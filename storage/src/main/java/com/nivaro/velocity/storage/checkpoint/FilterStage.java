@@ -45,7 +45,7 @@ record FilterStage(int lineCount, long keyCount, long imageSequence, long logged
     static FilterStage readFrom(ByteReader in) {
         int lineCount = in.readVarInt();
         if (lineCount < 1 || lineCount > MAX_LINE_COUNT) {
-            throw new MalformedDataException("lineCount=%d is outside 1 to %d".formatted(lineCount, MAX_LINE_COUNT));
+            throw new MalformedDataException("lineCount=%s is outside 1 to %s".formatted(lineCount, MAX_LINE_COUNT));
         }
         return new FilterStage(
                 lineCount, in.readVarLong(), in.readVarLong(), in.readVarLong(), in.readList(ByteReader::readVarLong));

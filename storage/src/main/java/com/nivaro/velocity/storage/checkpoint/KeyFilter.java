@@ -203,7 +203,7 @@ final class KeyFilter implements AutoCloseable {
         });
         if (byteCount[0] != bits.byteSize()) {
             throw new DamagedStoreException(
-                    "%s has %d bytes, expected %d".formatted(path, byteCount[0], bits.byteSize()));
+                    "%s has %s bytes, expected %s".formatted(path, byteCount[0], bits.byteSize()));
         }
     }
 

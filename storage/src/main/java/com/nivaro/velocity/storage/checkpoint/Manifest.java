@@ -103,11 +103,11 @@ record Manifest(
             int version = in.readInt();
             if (version != FORMAT_VERSION) {
                 throw new IOException(
-                        "%s has format version %d; this release reads %d".formatted(path, version, FORMAT_VERSION));
+                        "%s has format version %s; this release reads %s".formatted(path, version, FORMAT_VERSION));
             }
             int partition = in.readVarInt();
             if (partition != expectedPartition) {
-                throw new IOException("%s has partition=%d, expected %d".formatted(path, partition, expectedPartition));
+                throw new IOException("%s has partition=%s, expected %s".formatted(path, partition, expectedPartition));
             }
             var manifest = new Manifest(
                     partition,

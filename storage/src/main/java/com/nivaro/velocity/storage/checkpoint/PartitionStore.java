@@ -236,7 +236,7 @@ public final class PartitionStore implements AutoCloseable {
     public Path linkCheckpoint(long minimumIndex) throws IOException {
         CheckpointSender.Snapshot snapshot = createSnapshot(minimumIndex);
         if (snapshot == null) {
-            throw new IOException("%s has no checkpoint at index=%d or later".formatted(paths.root(), minimumIndex));
+            throw new IOException("%s has no checkpoint at index=%s or later".formatted(paths.root(), minimumIndex));
         }
         return snapshot.directory();
     }
@@ -348,7 +348,7 @@ public final class PartitionStore implements AutoCloseable {
                     .withStoreNumber(previous.storeNumber() + 1);
             long requiredIndex = Math.max(minimumIndex, previous.getIndex());
             if (next.getIndex() < requiredIndex) {
-                throw new IOException("received checkpoint has index=%d, expected %d or more"
+                throw new IOException("received checkpoint has index=%s, expected %s or more"
                         .formatted(next.getIndex(), requiredIndex));
             }
             Directories.deleteRecursively(paths.getStore(next));

@@ -145,7 +145,7 @@ final class StoreDirectory implements AutoCloseable {
         }
         long ingestedSequence = database.readSequence();
         if (ingestedSequence != manifest.recordSequence()) {
-            throw new DamagedStoreException("%s has the records of sequence=%d, expected %d"
+            throw new DamagedStoreException("%s has the records of sequence=%s, expected %s"
                     .formatted(path, ingestedSequence, manifest.recordSequence()));
         }
         Set<String> retainedNames = new HashSet<>(manifest.listFileNames());

@@ -46,7 +46,7 @@ public record TransferFile(String name, long byteCount) {
         }
         if (file.byteCount < 0 || file.byteCount > MAX_BYTE_COUNT) {
             throw new MalformedDataException(
-                    "%s has byteCount=%d, outside 0 to %d".formatted(file.name, file.byteCount, MAX_BYTE_COUNT));
+                    "%s has byteCount=%s, outside 0 to %s".formatted(file.name, file.byteCount, MAX_BYTE_COUNT));
         }
         return file;
     }
@@ -81,7 +81,7 @@ public record TransferFile(String name, long byteCount) {
             for (; offset < byteCount; offset += TransferStream.BLOCK_BYTES) {
                 byte[] block = stream.receiveMessage();
                 if (block.length != getBlockBytes(offset)) {
-                    throw new MalformedDataException("block of %s at offset=%d has %d bytes, expected %d"
+                    throw new MalformedDataException("block of %s at offset=%s has %s bytes, expected %s"
                             .formatted(name, offset, block.length, getBlockBytes(offset)));
                 }
                 content.write(block);
@@ -113,7 +113,7 @@ public record TransferFile(String name, long byteCount) {
     private byte[] readBlock(InputStream content, long offset) throws IOException {
         byte[] block = new byte[getBlockBytes(offset)];
         if (content.readNBytes(block, 0, block.length) < block.length) {
-            throw new EOFException("%s is shorter than byteCount=%d".formatted(name, byteCount));
+            throw new EOFException("%s is shorter than byteCount=%s".formatted(name, byteCount));
         }
         return block;
     }

@@ -57,13 +57,13 @@ public final class TransferStream {
     public byte[] receiveMessage() throws IOException {
         int length = input.readInt();
         if (length < 1 || length > MAX_MESSAGE_BYTES) {
-            throw new IOException("transfer message length=%d is outside 1 to %d".formatted(length, MAX_MESSAGE_BYTES));
+            throw new IOException("transfer message length=%s is outside 1 to %s".formatted(length, MAX_MESSAGE_BYTES));
         }
         int checksum = input.readInt();
         byte[] message = new byte[length];
         input.readFully(message);
         if (checksum != computeChecksum(message)) {
-            throw new IOException("transfer message of length=%d fails its checksum".formatted(length));
+            throw new IOException("transfer message of length=%s fails its checksum".formatted(length));
         }
         return message;
     }

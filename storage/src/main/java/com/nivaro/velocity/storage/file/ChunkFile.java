@@ -47,7 +47,7 @@ public final class ChunkFile {
                 byte[] lengthBytes = readBytes(input, Integer.BYTES);
                 int length = LittleEndian.getInt(lengthBytes, 0);
                 if (length < END_LENGTH || length > fileBytes) {
-                    throw new DamagedStoreException("%s has a chunk of length=%d".formatted(path, length));
+                    throw new DamagedStoreException("%s has a chunk of length=%s".formatted(path, length));
                 }
                 byte[] chunk = readBytes(input, Math.max(0, length));
                 checksum.update(lengthBytes);

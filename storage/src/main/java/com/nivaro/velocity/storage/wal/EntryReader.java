@@ -99,7 +99,7 @@ final class EntryReader implements AutoCloseable {
                         || record.type() != WalRecord.ENTRY
                         || record.partition() != partition
                         || record.index() != firstIndex + entries.size()) {
-                    throw new IOException("%s is damaged at offset %d".formatted(segment.path(), location.offset()));
+                    throw new IOException("%s is damaged at offset %s".formatted(segment.path(), location.offset()));
                 }
                 entries.add(new LogEntry(record.index(), record.epoch(), record.payload()));
             }

@@ -49,7 +49,7 @@ final class EpochHistory {
         if (index != lastIndex) {
             long epoch = findEpoch(index);
             if (index > lastIndex || epoch == UNKNOWN_EPOCH) {
-                throw new IllegalStateException("index=%d is outside the log from %d to %d"
+                throw new IllegalStateException("index=%s is outside the log from %s to %s"
                         .formatted(index, epochByFirstIndex.firstKey(), lastIndex));
             }
             epochByFirstIndex.tailMap(index, false).clear();

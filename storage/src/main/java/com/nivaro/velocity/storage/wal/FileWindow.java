@@ -19,7 +19,7 @@ final class FileWindow {
         if (!channel.equals(bufferedChannel) || offset < startOffset || offset + length > getEndOffset()) {
             fillBuffer(channel, offset, Math.max(length, readAheadBytes));
             if (offset + length > getEndOffset()) {
-                throw new EOFException("offset=%d plus length=%d exceeds the file size".formatted(offset, length));
+                throw new EOFException("offset=%s plus length=%s exceeds the file size".formatted(offset, length));
             }
         }
         return buffer.slice((int) (offset - startOffset), length).order(ByteOrder.LITTLE_ENDIAN);

@@ -25,7 +25,7 @@ record GroupHeader(long salt, long runId, long sequence, int bodyBytes, int body
         }
         int version = source.getInt();
         if (version != FORMAT_VERSION) {
-            throw new IllegalStateException("the write-ahead log has format version %d, but this release reads %d"
+            throw new IllegalStateException("the write-ahead log has format version %s, but this release reads %s"
                     .formatted(version, FORMAT_VERSION));
         }
         return new GroupHeader(source.getLong(), source.getLong(), source.getLong(), source.getInt(), source.getInt());

@@ -131,7 +131,7 @@ final class GroupWriter implements AutoCloseable {
             if (record.type() == WalRecord.REMOVAL) {
                 indexes.remove(record.partition());
             } else if (!index.applyRecord(record, segment.number(), offset)) {
-                throw new IllegalStateException("index=%d does not continue the log of partition=%d"
+                throw new IllegalStateException("index=%s does not continue the log of partition=%s"
                         .formatted(record.index(), record.partition()));
             }
             offset += record.getStoredBytes();

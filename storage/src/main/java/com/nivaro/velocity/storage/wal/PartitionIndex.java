@@ -57,7 +57,7 @@ final class PartitionIndex {
             case WalRecord.LOST -> lost = true;
             default ->
                 throw new IllegalStateException(
-                        "the write-ahead log has a record of unknown type %d".formatted(record.type()));
+                        "the write-ahead log has a record of unknown type %s".formatted(record.type()));
         }
         return true;
     }

@@ -15,7 +15,7 @@ public record WalOptions(Path directory, Path markerPath, int segmentBytes, long
 
     public WalOptions {
         if (segmentBytes <= 0 || segmentBytes % DirectFiles.BLOCK_BYTES != 0) {
-            throw new IllegalArgumentException("segmentBytes=%d must be a positive multiple of %d"
+            throw new IllegalArgumentException("segmentBytes=%s must be a positive multiple of %s"
                     .formatted(segmentBytes, DirectFiles.BLOCK_BYTES));
         }
     }

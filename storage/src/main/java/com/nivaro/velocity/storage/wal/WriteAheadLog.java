@@ -77,7 +77,7 @@ public final class WriteAheadLog implements AutoCloseable {
     /** Adds the empty log of a replica that comes to this node, before {@link ShardLog#openPartition}. */
     public RecoveredLog createPartition(int partition) {
         if (indexes.putIfAbsent(partition, new PartitionIndex(partition, 0)) != null) {
-            throw new IllegalStateException("partition=%d is already in the log".formatted(partition));
+            throw new IllegalStateException("partition=%s is already in the log".formatted(partition));
         }
         return new RecoveredLog(new byte[0], List.of(), RecoveredLog.Condition.LOST);
     }
@@ -165,7 +165,7 @@ public final class WriteAheadLog implements AutoCloseable {
     private static <T> T requirePartition(@Nullable T value, int partition) {
         if (value == null) {
             throw new IllegalStateException(
-                    "partition=%d is not in the log, or was already taken".formatted(partition));
+                    "partition=%s is not in the log, or was already taken".formatted(partition));
         }
         return value;
     }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
@@ -133,7 +134,8 @@ final class WalFixture implements AutoCloseable {
     /** Returns the file of the segment with this number, or null. */
     Path findSegmentPath(int number) {
         return listFiles().stream()
-                .filter(path -> path.getFileName().toString().matches("%010d-.*\\.wal".formatted(number)))
+                .filter(path ->
+                        path.getFileName().toString().matches(String.format(Locale.ROOT, "%010d-.*\\.wal", number)))
                 .findFirst()
                 .orElse(null);
     }

@@ -52,7 +52,7 @@ public record ClusterPlan(
         checkRange("nodes", nodeCount, ClusterLayout.ZONE_COUNT, MAX_NODE_COUNT);
         if (nodeCount % ClusterLayout.ZONE_COUNT != 0) {
             throw new IllegalArgumentException(
-                    "nodes=%d must be a multiple of 3, the number of zones".formatted(nodeCount));
+                    "nodes=%s must be a multiple of 3, the number of zones".formatted(nodeCount));
         }
         int cpusPerNode = requireNonNullElse(settings.cpusPerNode(), 0);
         // Nodes that are not pinned share the machine.
@@ -79,7 +79,7 @@ public record ClusterPlan(
     ClusterPlan applySettings(ClusterSettings settings) {
         if (settings.nodeCount() != null && settings.nodeCount() < nodeCount) {
             throw new IllegalArgumentException(
-                    "nodes=%d is below the existing cluster's %d; use `velocity node drain` and `velocity node remove`"
+                    "nodes=%s is below the existing cluster's %s; use `velocity node drain` and `velocity node remove`"
                             .formatted(settings.nodeCount(), nodeCount));
         }
         checkRange("nodes", requireNonNullElse(settings.nodeCount(), nodeCount), nodeCount, MAX_NODE_COUNT);
@@ -130,7 +130,7 @@ public record ClusterPlan(
     CpuSet getNodeCpus(int position, CpuSet allowedCpus) {
         int requiredNodeCount = Math.max(nodeCount, position);
         if (requiredNodeCount * cpusPerNode > allowedCpus.getCount()) {
-            throw new IllegalArgumentException("nodes=%d with cpus-per-node=%d need more than the %d available CPUs"
+            throw new IllegalArgumentException("nodes=%s with cpus-per-node=%s need more than the %s available CPUs"
                     .formatted(requiredNodeCount, cpusPerNode, allowedCpus.getCount()));
         }
         return allowedCpus.getSubset((position - 1) * cpusPerNode, position * cpusPerNode);
@@ -155,7 +155,7 @@ public record ClusterPlan(
                 .filter(base -> IntStream.range(base, base + portCount).allMatch(ClusterPlan::isPortFree))
                 .findFirst()
                 .orElseThrow(
-                        () -> new IllegalStateException("found no %d consecutive free ports".formatted(portCount)));
+                        () -> new IllegalStateException("found no %s consecutive free ports".formatted(portCount)));
     }
 
     private static boolean isPortFree(int port) {
@@ -168,14 +168,14 @@ public record ClusterPlan(
 
     private static void checkRange(String name, int value, int minimum, int maximum) {
         if (value < minimum || value > maximum) {
-            throw new IllegalArgumentException("%s=%d is outside %d to %d".formatted(name, value, minimum, maximum));
+            throw new IllegalArgumentException("%s=%s is outside %s to %s".formatted(name, value, minimum, maximum));
         }
     }
 
     private static void checkUnchanged(String name, @Nullable Integer requested, int existing) {
         if (requested != null && requested != existing) {
             throw new IllegalArgumentException(
-                    "%s=%d differs from the existing cluster's %d".formatted(name, requested, existing));
+                    "%s=%s differs from the existing cluster's %s".formatted(name, requested, existing));
         }
     }
 }

@@ -115,7 +115,7 @@ public final class ClusterScaler {
         private void reportProgress() {
             int remainingCount = state.countRemainingMoves();
             if (remainingCount != reportedCount) {
-                progress.accept("%d of %d moves done"
+                progress.accept("%s of %s moves done"
                         .formatted(Math.max(0, plannedCount - remainingCount), Math.max(plannedCount, remainingCount)));
             } else if (System.nanoTime() - reportedNanos >= PROGRESS_INTERVAL.toNanos()) {
                 client.getStatus().problems().forEach(problem -> progress.accept("waiting: " + problem));

@@ -47,7 +47,7 @@ public record ClusterState(
         return nodes.stream()
                 .filter(node -> node.id() == nodeId)
                 .findFirst()
-                .orElseThrow(() -> new IllegalArgumentException("node id=%d is not one of %s"
+                .orElseThrow(() -> new IllegalArgumentException("node id=%s is not one of %s"
                         .formatted(nodeId, nodes.stream().map(LocalNode::id).toList())));
     }
 

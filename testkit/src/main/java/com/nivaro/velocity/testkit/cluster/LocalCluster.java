@@ -327,7 +327,7 @@ public final class LocalCluster {
     private LocalNode getStoppedNode(int nodeId) {
         LocalNode node = getNode(nodeId);
         if (node.getProcess().isRunning()) {
-            throw new IllegalStateException("node id=%d is running; stop or kill it first".formatted(nodeId));
+            throw new IllegalStateException("node id=%s is running; stop or kill it first".formatted(nodeId));
         }
         return node;
     }

@@ -70,7 +70,7 @@ final class NodeLauncher {
         if (!allServe) {
             throw new IllegalStateException(describeNodeFailure(
                     pendingNodes.getFirst(),
-                    "does not serve after %d s (see `velocity status`)".formatted(SERVING_TIMEOUT.toSeconds())));
+                    "does not serve after %s s (see `velocity status`)".formatted(SERVING_TIMEOUT.toSeconds())));
         }
     }
 
@@ -84,6 +84,6 @@ final class NodeLauncher {
 
     private String describeNodeFailure(LocalNode node, String failure) {
         String logTail = DetachedProcess.readLogTail(node.getLogFile(), logOffsetsByNodeId.getOrDefault(node.id(), 0L));
-        return "node %d %s. The end of %s:%n%s".formatted(node.id(), failure, node.getLogFile(), logTail);
+        return "node %s %s. The end of %s:%n%s".formatted(node.id(), failure, node.getLogFile(), logTail);
     }
 }

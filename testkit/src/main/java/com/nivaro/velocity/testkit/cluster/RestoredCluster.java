@@ -21,7 +21,7 @@ public record RestoredCluster(
     ClusterPlan createPlan(ClusterSettings settings) {
         if (settings.partitionCount() != null && settings.partitionCount() != partitionCount) {
             throw new IllegalArgumentException(
-                    "partitions=%d differs from the backup's %d".formatted(settings.partitionCount(), partitionCount));
+                    "partitions=%s differs from the backup's %s".formatted(settings.partitionCount(), partitionCount));
         }
         ClusterPlan plan = ClusterPlan.createPlan(settings);
         return new ClusterPlan(

@@ -47,7 +47,7 @@ final class ClusterProbe implements AutoCloseable {
     void waitUntilRecovered() {
         Duration timeout = getRecoveryTimeout();
         if (!waitForStatus(timeout, status -> findProblems(status).isEmpty())) {
-            throw new IllegalStateException("the cluster has not recovered after %d s: %s"
+            throw new IllegalStateException("the cluster has not recovered after %s s: %s"
                     .formatted(timeout.toSeconds(), String.join("; ", findProblems(lastStatus))));
         }
         measureDisk();
@@ -126,7 +126,7 @@ final class ClusterProbe implements AutoCloseable {
         Predicate<ClusterStatus.Partition> isEven =
                 partition -> partition.ownerNodeId() == getPreferredOwnerId(partition.partition());
         if (!waitForStatus(timeout, status -> status.partitions().stream().allMatch(isEven))) {
-            throw new IllegalStateException("after %d s these partitions are not with their preferred owners: %s"
+            throw new IllegalStateException("after %s s these partitions are not with their preferred owners: %s"
                     .formatted(
                             timeout.toSeconds(),
                             lastStatus.partitions().stream()
@@ -206,7 +206,7 @@ final class ClusterProbe implements AutoCloseable {
                 if (!VERIFIED_ROLES.contains(replica.role())
                         || replica.stalenessMillis() < 0
                         || replica.stalenessMillis() > MAX_STALENESS_MILLIS) {
-                    problems.add("partition %d has %s".formatted(partition.partition(), replica));
+                    problems.add("partition %s has %s".formatted(partition.partition(), replica));
                 }
             }
         }

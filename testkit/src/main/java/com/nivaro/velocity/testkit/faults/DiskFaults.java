@@ -68,7 +68,7 @@ final class DiskFaults {
         List<Integer> partitions = target.probe().getPreferredPartitions(target.getNodeId());
         boolean damagesRecords = target.random().nextBoolean() && !partitions.isEmpty();
         int partition = damagesRecords ? target.chooseElement(partitions) : 0;
-        Pattern recordFile = Pattern.compile("partition-%d/store-\\d+/records/\\d+\\.sst".formatted(partition));
+        Pattern recordFile = Pattern.compile("partition-%s/store-\\d+/records/\\d+\\.sst".formatted(partition));
         List<Path> files =
                 DataFiles.findStateFiles(target.getDataDirectory(), damagesRecords ? recordFile : FILE_READ_AT_START);
         if (files.isEmpty()) {
@@ -111,7 +111,7 @@ final class DiskFaults {
             // Damage that a compaction has read is reported only by the next checkpoint.
             target.probe().writeCheckpoint();
         }
-        return "%d bits, %s".formatted(bitIndexes.length, isFound ? "file replaced" : "never read and undone");
+        return "%s bits, %s".formatted(bitIndexes.length, isFound ? "file replaced" : "never read and undone");
     }
 
     private static void flipBits(FileChannel channel, long[] bitIndexes) throws IOException {

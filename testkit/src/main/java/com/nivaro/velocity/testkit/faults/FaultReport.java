@@ -55,7 +55,7 @@ public record FaultReport(
         String formatRow() {
             return String.format(
                             Locale.ROOT,
-                            "%7.1f  %-22s  %4d  %5d  %10.1f  %6.1f  %,8.0f  %,9d  %,9d  %s",
+                            "%7.1f  %-22s  %4s  %5s  %10.1f  %6.1f  %,8.0f  %,9d  %,9d  %s",
                             startSecond,
                             name,
                             nodeId,
@@ -89,14 +89,14 @@ public record FaultReport(
     public String formatSummary() {
         StringBuilder text = new StringBuilder(load == null ? "" : load.toTable());
         text.append("\nFaults that ran\n");
-        countByFault.forEach((name, count) -> text.append("  %-22s %4d\n".formatted(name, count)));
+        countByFault.forEach((name, count) -> text.append("  %-22s %4s\n".formatted(name, count)));
         text.append(countByOperation.isEmpty() ? "" : "Operations that overlapped with a fault\n");
         countByOperation.forEach((name, count) -> text.append("  %-22s %4s\n".formatted(name, count)));
-        text.append("%d checkpoint transfers, at most %d MiB on disk\n".formatted(transferCount, peakDiskBytes >> 20));
+        text.append("%s checkpoint transfers, at most %s MiB on disk\n".formatted(transferCount, peakDiskBytes >> 20));
         if (failure != null) {
             text.append("Failure: ").append(failure).append('\n');
         }
-        return text.append("fault-test %s with seed %d\n".formatted(passed ? "passed" : "FAILED", seed))
+        return text.append("fault-test %s with seed %s\n".formatted(passed ? "passed" : "FAILED", seed))
                 .toString();
     }
 }

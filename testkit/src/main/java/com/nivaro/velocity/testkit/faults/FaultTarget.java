@@ -43,7 +43,7 @@ record FaultTarget(NodeSupervisor supervisor, ClusterProbe probe, LocalNode node
         double fraction = random.nextDouble();
         long millis = MIN_FAULT_MILLIS + Math.round(fraction * fraction * (MAX_FAULT_MILLIS - MIN_FAULT_MILLIS));
         supervisor.superviseFor(Duration.ofMillis(millis));
-        return "for %d ms".formatted(millis);
+        return "for %s ms".formatted(millis);
     }
 
     /** Deletes the marker of the stopped node with probability 1/2, and returns a suffix that says so. */

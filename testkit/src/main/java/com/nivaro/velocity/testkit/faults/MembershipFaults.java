@@ -27,7 +27,7 @@ final class MembershipFaults {
                 throw new IllegalStateException(injection.description() + ": " + failure.getMessage(), failure);
             }
             return new Injection(
-                    "%s; replaced by node %d".formatted(injection.description(), newNodeId), injection.isMissed());
+                    "%s; replaced by node %s".formatted(injection.description(), newNodeId), injection.isMissed());
         }
     }
 
@@ -42,6 +42,6 @@ final class MembershipFaults {
                 target.chooseElement(List.of(target.getNodeId(), newNodeId, leaderId > 0 ? leaderId : newNodeId));
         FaultTarget failingNode = target.withNode(target.getCluster().getNode(failingNodeId));
         return Injection.createHit(
-                "node %d %s".formatted(failingNodeId, fault.apply(failingNode).description()));
+                "node %s %s".formatted(failingNodeId, fault.apply(failingNode).description()));
     }
 }

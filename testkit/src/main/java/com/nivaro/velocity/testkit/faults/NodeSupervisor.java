@@ -118,7 +118,7 @@ final class NodeSupervisor {
     }
 
     private IllegalStateException createFailure(LocalNode node, String failure) {
-        return new IllegalStateException("node %d %s. The end of its log:%n%s"
+        return new IllegalStateException("node %s %s. The end of its log:%n%s"
                 .formatted(node.id(), failure, DetachedProcess.readLogTail(node.getLogFile(), getLogOffset(node))));
     }
 

@@ -53,7 +53,7 @@ final class ProcessFaults {
         for (LocalNode node : target.getCluster().getNodes()) {
             if (target.random().nextBoolean()) {
                 target.getCluster().deleteMarker(node.id());
-                description.append(", marker %d deleted".formatted(node.id()));
+                description.append(", marker %s deleted".formatted(node.id()));
             }
         }
         target.supervisor().startAllNodes();

@@ -37,7 +37,7 @@ final class WalFaults {
         }
         return startDamagedNode(
                 target,
-                "%d bits in segment %d of %d".formatted(bitCount, segments.indexOf(segment) + 1, segments.size()));
+                "%s bits in segment %s of %s".formatted(bitCount, segments.indexOf(segment) + 1, segments.size()));
     }
 
     /** Overwrites the end of the last group, or adds the beginning of another as an interrupted write would. */
@@ -54,7 +54,7 @@ final class WalFaults {
         }
         return startDamagedNode(
                 target,
-                "%s group ends after %d of %d bytes"
+                "%s group ends after %s of %s bytes"
                         .formatted(isAcknowledged ? "the last" : "an added", keptBytes, last.byteCount()));
     }
 

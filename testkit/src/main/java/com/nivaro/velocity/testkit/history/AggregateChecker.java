@@ -101,7 +101,7 @@ final class AggregateChecker {
                     && !unresolvedKeys.get(answer.key())) {
                 violations.add(
                         ViolationKind.WRONG_AGGREGATES,
-                        () -> "%s, but the model has count=%d, spend=%d"
+                        () -> "%s, but the model has count=%s, spend=%s"
                                 .formatted(
                                         answers.describeAnswer(row), expectedCounts.get(row), expectedSpends.get(row)));
             }

@@ -74,7 +74,7 @@ public final class EventTable extends WriteTable {
 
     @Override
     String describeIdentity(int row) {
-        return "event id=%s card=%s merchant=%s time=%d"
+        return "event id=%s card=%s merchant=%s time=%s"
                 .formatted(
                         names.getEventId(getEventIndex(row)),
                         names.getCardNumber(getCard(row)),

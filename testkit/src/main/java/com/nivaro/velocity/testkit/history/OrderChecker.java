@@ -106,7 +106,7 @@ final class OrderChecker {
                 || answer.asOfMillis() > receivedMillis + options.maxClockSkewMillis()) {
             violations.add(
                     ViolationKind.WRONG_AS_OF,
-                    () -> "%s was served between %d and %d"
+                    () -> "%s was served between %s and %s"
                             .formatted(answers.describeAnswer(row), sentMillis, receivedMillis));
         }
     }

@@ -39,7 +39,7 @@ final class RefundChecker {
         if (storedRefunded != RefundOutcome.NOT_REPORTED && storedRefunded != expectedRefunded) {
             violations.add(
                     ViolationKind.WRONG_REFUNDED,
-                    () -> "the charge of %s stores refunded=%d, but approvals add up to %d"
+                    () -> "the charge of %s stores refunded=%s, but approvals add up to %s"
                             .formatted(refunds.describeWrite(rows[0]), storedRefunded, expectedRefunded));
         }
     }
@@ -64,7 +64,7 @@ final class RefundChecker {
     private void reportOutcome(ViolationKind kind, int row, long refundedBefore) {
         violations.add(
                 kind,
-                () -> "%s had %s, while earlier approvals add up to %d"
+                () -> "%s had %s, while earlier approvals add up to %s"
                         .formatted(refunds.describeWrite(row), refunds.getOutcome(row), refundedBefore));
     }
 

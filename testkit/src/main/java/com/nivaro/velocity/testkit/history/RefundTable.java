@@ -128,7 +128,7 @@ public final class RefundTable extends WriteTable {
 
     @Override
     String describeIdentity(int row) {
-        return "refund idempotencyKey=%s of event id=%s chargeAmount=%d"
+        return "refund idempotencyKey=%s of event id=%s chargeAmount=%s"
                 .formatted(names.getIdempotencyKey(row), names.getEventId(getEventIndex(row)), getChargeAmount(row));
     }
 }

@@ -70,7 +70,7 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
                     || (!repeated && getResults(row).isApplied())) {
                 violations.add(
                         ViolationKind.APPLIED_TWICE,
-                        () -> "%s was acknowledged again at %s with repeated=%b, receivedNanos=%d"
+                        () -> "%s was acknowledged again at %s with repeated=%b, receivedNanos=%s"
                                 .formatted(describeWrite(row), position, repeated, receivedNanos));
             }
             // The client retries by itself, so a call that is answered as a repetition may have applied the write.
@@ -136,9 +136,9 @@ public abstract sealed class WriteTable permits EventTable, RefundTable {
 
     public final String describeWrite(int row) {
         String state = isAcknowledged(row)
-                ? "acknowledgedNanos=%d, %s".formatted(getAcknowledgedNanos(row), getPosition(row))
+                ? "acknowledgedNanos=%s, %s".formatted(getAcknowledgedNanos(row), getPosition(row))
                 : isRefused(row) ? "refused" : "outcome unknown";
-        return "%s (amount=%d, sentNanos=%d, %s)"
+        return "%s (amount=%s, sentNanos=%s, %s)"
                 .formatted(describeIdentity(row), getAmount(row), getSentNanos(row), state);
     }
 

@@ -83,7 +83,7 @@ record LabNetwork(LabTopology topology) {
 
     private void attachClients(String zone, NetworkNamespace nodes, NetworkNamespace clients) {
         nodes.runIpCommands("""
-                link add clients mtu %d type veth peer name zone mtu %d netns %s
+                link add clients mtu %s type veth peer name zone mtu %s netns %s
                 link set clients up
                 route add %s dev clients src %s
                 """.formatted(
@@ -91,7 +91,7 @@ record LabNetwork(LabTopology topology) {
         clients.runIpCommands(
                 """
                 link set zone up
-                route add 127.%d.0.0/16 via %s dev zone onlink src %s
+                route add 127.%s.0.0/16 via %s dev zone onlink src %s
                 """.formatted(topology.labId(), topology.getNodeAddress(zone), topology.getClientAddress(zone)));
     }
 

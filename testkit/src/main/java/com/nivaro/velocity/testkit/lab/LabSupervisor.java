@@ -58,7 +58,7 @@ final class LabSupervisor {
                 }
             });
         }
-        throw new IllegalStateException("all %d lab ids are in use".formatted(idCount));
+        throw new IllegalStateException("all %s lab ids are in use".formatted(idCount));
     }
 
     /** Deletes the network of a supervisor that was killed. Does nothing while a supervisor has the id. */

@@ -37,7 +37,7 @@ public record LabTopology(int labId) {
     }
 
     public String getZoneNamespace(String zone) {
-        return "velocity-%d-%s".formatted(labId, checkZone(zone));
+        return "velocity-%s-%s".formatted(labId, checkZone(zone));
     }
 
     /** Clients are attached to their zone from a namespace of their own, so that a cut can tell them from nodes. */
@@ -58,7 +58,7 @@ public record LabTopology(int labId) {
     }
 
     String getHostDevice(String zone) {
-        return "velocity%d%s".formatted(labId, zone);
+        return "velocity%s%s".formatted(labId, zone);
     }
 
     Path getLockFile() {
@@ -70,6 +70,6 @@ public record LabTopology(int labId) {
     }
 
     private String formatAddress(String zone, int role) {
-        return "127.%d.%d.%d".formatted(labId, getZoneNumber(zone), role);
+        return "127.%s.%s.%s".formatted(labId, getZoneNumber(zone), role);
     }
 }

@@ -26,8 +26,8 @@ record TunLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLinks
             descriptors[LabTopology.getZoneNumber(zone)] = namespace.callInside(TunLinks::openDevice);
             namespace.runIpCommands(
                     """
-                    link set %1$s mtu %2$d txqueuelen 10000 up
-                    route add 127.%3$d.0.0/16 dev %1$s src %4$s
+                    link set %1$s mtu %2$s txqueuelen 10000 up
+                    route add 127.%3$s.0.0/16 dev %1$s src %4$s
                     """.formatted(DEVICE, LabNetwork.MTU, topology.labId(), topology.getNodeAddress(zone)));
         }
         ReplicationDelay replicationDelay = new ReplicationDelay(topology.getReplicationDelayFile());

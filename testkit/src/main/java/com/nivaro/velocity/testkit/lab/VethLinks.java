@@ -34,7 +34,7 @@ record VethLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLink
             for (String peer : LabTopology.getOtherZones(zone)) {
                 for (String link : new String[] {NODE_LINK, CLIENT_LINK}) {
                     if (zone.compareTo(peer) < 0) {
-                        namespace.runIpCommands("link add %s mtu %d type veth peer name %s mtu %d netns %s"
+                        namespace.runIpCommands("link add %s mtu %s type veth peer name %s mtu %s netns %s"
                                 .formatted(link + peer, MTU, link + zone, MTU, topology.getZoneNamespace(peer)));
                     }
                     namespace.runIpCommands("link set %s up".formatted(link + peer));
@@ -45,7 +45,7 @@ record VethLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLink
                 namespace.runIpCommands("""
                         route add %1$s dev %3$s src %5$s
                         route add %2$s via %1$s dev %4$s onlink src %5$s
-                        route add %1$s dev %4$s table %6$d
+                        route add %1$s dev %4$s table %6$s
                         """.formatted(
                                 topology.getNodeAddress(peer),
                                 topology.getClientAddress(peer),
@@ -72,7 +72,7 @@ record VethLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLink
     private void setLinkDelay(String zone, String device, Duration delay) {
         runQdiscCommand(
                 topology.getZoneNamespace(zone),
-                "replace dev %s root netem delay %dus limit 1000000".formatted(device, delay.toNanos() / 1000));
+                "replace dev %s root netem delay %sus limit 1000000".formatted(device, delay.toNanos() / 1000));
     }
 
     private static void runQdiscCommand(String namespace, String arguments) {

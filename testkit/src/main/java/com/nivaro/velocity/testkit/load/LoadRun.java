@@ -160,7 +160,7 @@ public final class LoadRun implements AutoCloseable {
                         writes.streamRows().filter(writes::isUnresolved).count())
                 .sum();
         options.progress()
-                .println("Resolving %d unknown outcomes and reading the final state".formatted(unknownOutcomeCount));
+                .println("Resolving %s unknown outcomes and reading the final state".formatted(unknownOutcomeCount));
         new FinalAudit(context, dispatcher.clients()).runAudit();
         options.progress().println("Checking the history");
         history.check();

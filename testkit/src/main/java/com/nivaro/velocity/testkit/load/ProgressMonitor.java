@@ -48,7 +48,7 @@ public final class ProgressMonitor {
             long nowNanos = clock.getNanos();
             if (nowNanos > deadlineNanos) {
                 throw new IllegalStateException(
-                        "%d requests were not completed after their timeout".formatted(getPendingCount()));
+                        "%s requests were not completed after their timeout".formatted(getPendingCount()));
             }
             long secondEndNanos = startNanos + (second + 1) * SECOND_NANOS;
             if (nowNanos >= secondEndNanos) {

@@ -73,7 +73,7 @@ public record DetachedProcess(long pid, String identifyingText) {
     public void killProcess() {
         sendSignal(SIGKILL);
         if (!Polling.waitUntil(EXIT_TIMEOUT, () -> !isRunning())) {
-            throw new IllegalStateException("pid=%d is still running %s after SIGKILL".formatted(pid, EXIT_TIMEOUT));
+            throw new IllegalStateException("pid=%s is still running %s after SIGKILL".formatted(pid, EXIT_TIMEOUT));
         }
     }
 
@@ -119,7 +119,7 @@ public record DetachedProcess(long pid, String identifyingText) {
 
     private void sendSignal(int signal) {
         if (isRunning() && Libc.kill(pid, signal) != 0 && isRunning()) {
-            throw new IllegalStateException("permission denied for signal %d to pid=%d".formatted(signal, pid));
+            throw new IllegalStateException("permission denied for signal %s to pid=%s".formatted(signal, pid));
         }
     }
 
@@ -132,7 +132,7 @@ public record DetachedProcess(long pid, String identifyingText) {
 
     // One system call, because an exec between two would leave only a prefix of the command line.
     private String readProcFile(String name) {
-        try (InputStream input = new FileInputStream("/proc/%d/%s".formatted(pid, name))) {
+        try (InputStream input = new FileInputStream("/proc/%s/%s".formatted(pid, name))) {
             byte[] buffer = new byte[MAX_PROC_FILE_BYTES];
             return new String(buffer, 0, Math.max(0, input.read(buffer)), UTF_8);
         } catch (IOException processIsGone) {

@@ -33,7 +33,7 @@ public final class Programs {
             String output = new String(process.getInputStream().readAllBytes(), UTF_8).strip();
             int exitStatus = process.onExit().join().exitValue();
             if (exitStatus != 0) {
-                throw new IllegalStateException("`%s` exited with status %d: %s"
+                throw new IllegalStateException("`%s` exited with status %s: %s"
                         .formatted(String.join(" ", command), exitStatus, output.replace('\n', ' ')));
             }
             return output;

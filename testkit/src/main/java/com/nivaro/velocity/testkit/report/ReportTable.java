@@ -22,7 +22,7 @@ final class ReportTable {
         addRow(out, "merchant staleness", report.merchantStaleness());
         addRow(out, "send delay", report.sendDelay());
         out.format(
-                "%nRate         %,.0f/s offered, %,.0f/s acknowledged, for %.0f s on %d connections of %d clients%n",
+                "%nRate         %,.0f/s offered, %,.0f/s acknowledged, for %.0f s on %s connections of %s clients%n",
                 report.offeredRate(),
                 report.achievedRate(),
                 report.durationSeconds(),
@@ -31,7 +31,7 @@ final class ReportTable {
         out.format("Errors       %s%n", report.errorCountByCode().isEmpty() ? "none" : report.errorCountByCode());
         out.format("Worst 10 s   %.3f%% late%n", 100 * report.worstIntervalLateShare());
         out.format(
-                "Longest gap  %.1f ms without an acknowledgement from partition %d, at %.1f s%n",
+                "Longest gap  %.1f ms without an acknowledgement from partition %s, at %.1f s%n",
                 report.longestGapMs(), report.longestGapPartition(), report.longestGapStartSecond());
         SurgeReport surge = report.surge();
         if (surge != null) {
@@ -41,7 +41,7 @@ final class ReportTable {
                     surge.answeredRate(),
                     surge.recoverySeconds() == null
                             ? "did not recover"
-                            : "recovered after %d s".formatted(surge.recoverySeconds()));
+                            : "recovered after %s s".formatted(surge.recoverySeconds()));
         }
         out.format("Generator    %s%n", report.valid() ? "valid" : "invalid: p99.9 of its send delay is above 1 ms");
         out.format(

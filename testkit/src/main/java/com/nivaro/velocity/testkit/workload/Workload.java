@@ -126,7 +126,7 @@ public record Workload(
     private static void requireRange(String name, Number value, long minimum, long maximum) {
         if (!(value.doubleValue() >= (double) minimum && value.doubleValue() <= (double) maximum)) {
             throw new IllegalArgumentException(
-                    "workload parameter %s is %s, outside %d to %d".formatted(name, value, minimum, maximum));
+                    "workload parameter %s is %s, outside %s to %s".formatted(name, value, minimum, maximum));
         }
     }
 }

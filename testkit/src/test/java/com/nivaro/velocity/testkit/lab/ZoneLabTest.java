@@ -200,8 +200,8 @@ class ZoneLabTest {
     }
 
     private static void assertNetworkDeleted(ZoneLab lab) {
-        assertThat(Programs.runProgram("ip", "netns", "list")).doesNotContain("velocity-%d-".formatted(lab.id()));
+        assertThat(Programs.runProgram("ip", "netns", "list")).doesNotContain("velocity-%s-".formatted(lab.id()));
         assertThat(Programs.runProgram("ip", "route", "show", "table", "all"))
-                .doesNotContain("127.%d.".formatted(lab.id()));
+                .doesNotContain("127.%s.".formatted(lab.id()));
     }
 }

@@ -73,12 +73,12 @@ public record KafkaPeer(Settings settings) implements Peer {
     private static void formatStorage(PeerLab lab, String zone) {
         Path configFile = getConfigFile(lab, zone);
         String voters = ZONES.stream()
-                .map(voter -> "%d@%s:%d".formatted(ZONES.indexOf(voter), lab.getHost(voter), CONTROLLER_PORT))
+                .map(voter -> "%s@%s:%s".formatted(ZONES.indexOf(voter), lab.getHost(voter), CONTROLLER_PORT))
                 .collect(Collectors.joining(","));
         String config = """
-                node.id=%1$d
+                node.id=%1$s
                 controller.quorum.voters=%2$s
-                listeners=PLAINTEXT://%3$s:%4$d,CONTROLLER://%3$s:%5$d
+                listeners=PLAINTEXT://%3$s:%4$s,CONTROLLER://%3$s:%5$s
                 log.dirs=%6$s
                 """.formatted(
                         ZONES.indexOf(zone),

@@ -111,7 +111,7 @@ final class ShardClient implements PeerClient {
             long localCount = integers[integerCount - 2];
             long replicaCount = integers[integerCount - 1];
             if (localCount != 1 || replicaCount != 1) {
-                throw new IOException("WAITAOF returned local=%d replicas=%d".formatted(localCount, replicaCount));
+                throw new IOException("WAITAOF returned local=%s replicas=%s".formatted(localCount, replicaCount));
             }
             for (int index = 0; index < batch.size(); index++) {
                 batch.get(index).answer().complete(new Totals(integers[2 * index], integers[2 * index + 1]));

@@ -75,7 +75,7 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
         if (request.pinnedNodeId != NodeAddress.NO_NODE && !hasReplica(request.pinnedNodeId, partition)) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
-                    "pinnedNodeId=%d holds no replica of partition %d".formatted(request.pinnedNodeId, partition));
+                    "pinnedNodeId=%s holds no replica of partition %s".formatted(request.pinnedNodeId, partition));
         }
         return submitter.submit(request);
     }

@@ -141,7 +141,7 @@ public final class ClusterMetadata {
         if (welcome.nodeId() != expectedNodeId || !other.getClusterId().equals(getClusterId())) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "found node %d of cluster %s, expected node %d of cluster %s"
+                    "found node %s of cluster %s, expected node %s of cluster %s"
                             .formatted(welcome.nodeId(), other.getClusterId(), expectedNodeId, getClusterId()));
         }
         if (other.getPartitionCount() != layout.getPartitionCount()
@@ -149,7 +149,7 @@ public final class ClusterMetadata {
                         && !welcome.schema().hasSameEncoding(schema))) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "the schema or layout of node %d differs from the one that this client started with"
+                    "the schema or layout of node %s differs from the one that this client started with"
                             .formatted(expectedNodeId));
         }
     }

@@ -58,7 +58,7 @@ public final class FieldCodec {
         int byteCount = writeText(writer, label, value);
         if (byteCount == 0 || byteCount > Limits.MAX_KEY_BYTES) {
             throw createInputError(
-                    "%s has %d bytes, outside the limit of 1 to %d".formatted(label, byteCount, Limits.MAX_KEY_BYTES));
+                    "%s has %s bytes, outside the limit of 1 to %s".formatted(label, byteCount, Limits.MAX_KEY_BYTES));
         }
     }
 
@@ -125,7 +125,7 @@ public final class FieldCodec {
         while (reader.hasRemaining()) {
             int tag = reader.readVarInt();
             if (tag / 2 >= fields.length) {
-                throw new MalformedDataException("unknown %s id=%d".formatted(description, tag / 2));
+                throw new MalformedDataException("unknown %s id=%s".formatted(description, tag / 2));
             }
             SchemaDescriptor.Field field = fields[tag / 2];
             if (tag % 2 == 1) {

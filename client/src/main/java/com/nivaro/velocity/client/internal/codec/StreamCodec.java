@@ -109,7 +109,7 @@ public final class StreamCodec {
         if (values.size() != fieldIds.size()) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
-                    "key '%s' needs %d values separated by commas, for %s, but has %d"
+                    "key '%s' needs %s values separated by commas, for %s, but has %s"
                             .formatted(key.name(), fieldIds.size(), getKeyFieldNames(keyIndex), values.size()));
         }
         for (int index = 0; index < values.size(); index++) {
@@ -145,7 +145,7 @@ public final class StreamCodec {
     public int readDecisionIndex(ByteReader reader) {
         int decisionIndex = reader.readVarInt();
         if (decisionIndex >= current.decisionNames.size()) {
-            throw new MalformedDataException("unknown decision index=%d".formatted(decisionIndex));
+            throw new MalformedDataException("unknown decision index=%s".formatted(decisionIndex));
         }
         return decisionIndex;
     }

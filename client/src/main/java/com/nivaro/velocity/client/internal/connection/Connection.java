@@ -141,7 +141,7 @@ public final class Connection {
     }
 
     public String describeState() {
-        return "%s:%d: %s".formatted(address.getHostString(), address.getPort(), ready ? "connected" : lastFailure);
+        return "%s:%s: %s".formatted(address.getHostString(), address.getPort(), ready ? "connected" : lastFailure);
     }
 
     public void open() {

@@ -189,7 +189,7 @@ public final class ConnectionPool implements ConnectionListener {
     public boolean acceptWelcome(Connection connection, Welcome welcome) {
         if (welcome.shardCount() < 1 || welcome.shardCount() > Limits.MAX_PARTITION_COUNT) {
             throw new MalformedDataException(
-                    "shard_count=%d is outside 1 to %d".formatted(welcome.shardCount(), Limits.MAX_PARTITION_COUNT));
+                    "shard_count=%s is outside 1 to %s".formatted(welcome.shardCount(), Limits.MAX_PARTITION_COUNT));
         }
         ClusterMetadata cluster = metadata;
         if (cluster == null) {

@@ -278,7 +278,7 @@ public final class Dispatcher {
                     request,
                     new VelocityException(
                             ErrorCode.NO_QUORUM,
-                            "node %d is unreachable at %s"
+                            "node %s is unreachable at %s"
                                     .formatted(request.pinnedNodeId, connection.describeState())));
         } else {
             request.setCandidates(new Connection[] {connection});
@@ -289,7 +289,7 @@ public final class Dispatcher {
     private static VelocityException createAbsenceError(Request<?> request) {
         return new VelocityException(
                 ErrorCode.NO_QUORUM,
-                "node %d has left the cluster, or no longer holds partition %d"
+                "node %s has left the cluster, or no longer holds partition %s"
                         .formatted(request.pinnedNodeId, request.partition));
     }
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -189,8 +190,11 @@ public final class SlabAllocator implements AutoCloseable {
             slab.address = chunk.memory.address() + offset;
             slab.byteCount = slabBytes;
             if (slab.index >= MAX_SLAB_COUNT || slab.address >>> ADDRESS_BITS != 0) {
-                throw new IllegalStateException(
-                        "slabIndex=%d with address=%x does not fit in a handle".formatted(slab.index, slab.address));
+                throw new IllegalStateException(String.format(
+                        Locale.ROOT,
+                        "slabIndex=%s with address=%x does not fit in a handle",
+                        slab.index,
+                        slab.address));
             }
             chunk.slabs.add(slab);
             mappedSlabs.set(index);
@@ -210,7 +214,7 @@ public final class SlabAllocator implements AutoCloseable {
 
     private static Chunk getChunk(Slab slab) {
         if (slab.chunk == null) {
-            throw new IllegalStateException("slabIndex=%d is not mapped".formatted(slab.index));
+            throw new IllegalStateException("slabIndex=%s is not mapped".formatted(slab.index));
         }
         return slab.chunk;
     }

@@ -6,7 +6,7 @@ public record WindowSpec(long windowMillis, int columnCount) {
 
     public WindowSpec {
         if (windowMillis <= 0 || columnCount <= 0 || columnCount > MAX_COLUMN_COUNT) {
-            throw new IllegalStateException("windowMillis=%d must be positive and columnCount=%d must be in 1..%d"
+            throw new IllegalStateException("windowMillis=%s must be positive and columnCount=%s must be in 1..%s"
                     .formatted(windowMillis, columnCount, MAX_COLUMN_COUNT));
         }
     }

@@ -77,13 +77,13 @@ public final class NodeHello {
         if (!Arrays.equals(frame.readSizedBytes(), fingerprint)) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "nodes %d and %d differ in cluster_id, partition_count or secret_file"
+                    "nodes %s and %s differ in cluster_id, partition_count or secret_file"
                             .formatted(senderId, config.nodeId()));
         }
         if (targetId != config.nodeId() || senderId == targetId) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    "node %d expected node %d at the address of node %d"
+                    "node %s expected node %s at the address of node %s"
                             .formatted(senderId, targetId, config.nodeId()));
         }
         return senderId;
@@ -96,13 +96,13 @@ public final class NodeHello {
             throw new VelocityException(
                     ErrorCode.NOT_FOUND,
                     view.getState().removedNodeIds().contains(senderId)
-                            ? "node %d has been removed from the cluster".formatted(senderId)
-                            : "node %d is not in the cluster; add it with `velocity node add`".formatted(senderId));
+                            ? "node %s has been removed from the cluster".formatted(senderId)
+                            : "node %s is not in the cluster; add it with `velocity node add`".formatted(senderId));
         }
         if (frame.readInt() != computeInitialMembersChecksum() && role != Hello.Role.METADATA_COPY) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
-                    ("nodes %d and %d differ in the node ids, zones or schema that they first started with, or stem from different runs of `velocity cluster init`; "
+                    ("nodes %s and %s differ in the node ids, zones or schema that they first started with, or stem from different runs of `velocity cluster init`; "
                                     + "correct the configuration of the wrong node, and empty its data_directory")
                             .formatted(senderId, config.nodeId()));
         }
