@@ -60,7 +60,7 @@ final class DelayLine {
         boolean isBusy = sendDuePacket(regularQueue, nowNanos);
         isBusy |= sendDuePacket(extraDelayQueue, nowNanos);
         int offset = regularQueue.reserveTail();
-        isBusy |= offset >= 0 && receivePacket(offset, nowNanos);
+        isBusy |= offset >= 0 && receivePacket(offset);
         if (!isBusy) {
             waitForWork(nowNanos, offset >= 0);
         }
@@ -87,7 +87,7 @@ final class DelayLine {
         return true;
     }
 
-    private boolean receivePacket(int offset, long nowNanos) {
+    private boolean receivePacket(int offset) {
         MemorySegment buffer = regularQueue.getBuffer();
         int length = Libc.read(sourceDescriptor, buffer.address() + offset, PacketQueue.MAX_PACKET_BYTES);
         if (length < IPV4_HEADER_BYTES) {
@@ -110,7 +110,8 @@ final class DelayLine {
             }
             MemorySegment.copy(buffer, offset, queue.getBuffer(), extraOffset, length);
         }
-        queue.addPacket(length, descriptorsByZoneNumber[zoneNumber], nowNanos + delayNanos + extraNanos);
+        // An instant from before the read would shorten the delay by any time in which this thread was preempted.
+        queue.addPacket(length, descriptorsByZoneNumber[zoneNumber], System.nanoTime() + delayNanos + extraNanos);
         return true;
     }
 }
