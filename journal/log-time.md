@@ -86,7 +86,7 @@ the change now makes a purge due.
 
 | Use | Under a wrong clock |
 |---|---|
-| `staleness_ms` | It was understated when the monotonic clock lost time. A replica now compares its two clocks at every read. If both stop together, it still cannot tell. |
+| `staleness_ms` | It was understated when the monotonic clock lost time. A replica now compares its two clocks at every read. If both stop together, it still cannot tell. The first rule noticed only a wall clock that gained; 3 of 115,000 seeds failed because a fast wall clock was corrected while the node was paused, which hid the loss. Any step between the two now voids the proofs. |
 | Elections, request deadlines, pacing, checkpoint intervals | Too early or too late, which costs time and no answer. The simulator covers those of the engine. |
 | A backward step of the monotonic clock | The event loop's write pacing slept for the whole step, so the node did not stop on SIGTERM. With that fixed, 590 reads waited for their timeout. The node now refuses them, and asks for a restart. |
 | Expiry of a transfer's files | It deletes only links and partial copies (read, not tested). |

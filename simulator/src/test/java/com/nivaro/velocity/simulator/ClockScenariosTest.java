@@ -138,6 +138,23 @@ class ClockScenariosTest {
     }
 
     @Test
+    void servesNoStaleReadWhenACorrectionOfTheWallClockHidesAFrozenMonotonicClock() {
+        getNode(3).setClockOffsetMillis(5_000);
+        scenario.runForMillis(1_000);
+        scenario.network.isolateNode(3);
+        getNode(3).setPaused(true);
+        getNode(3).getMonotonicClock().setRate(0);
+        scenario.append(scenario.createCharge(5));
+        scenario.runForMillis(800);
+        getNode(3).getMonotonicClock().setRate(1);
+        getNode(3).setClockOffsetMillis(0);
+        getNode(3).setPaused(false);
+
+        ReadAggregates read = new ReadAggregates(false, scenario.findKey(0), new Bounds(500, List.of()));
+        assertThat(scenario.sendOnce(read, 3)).isInstanceOf(Refusal.class);
+    }
+
+    @Test
     void refusesReadsAtOnceAfterTheMonotonicClockStepsBack() {
         getNode(3).getMonotonicClock().stepByMillis(-DAY_MILLIS);
 

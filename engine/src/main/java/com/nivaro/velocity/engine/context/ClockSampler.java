@@ -38,7 +38,7 @@ public final class ClockSampler {
     private long highestNanos;
 
     /** The lowest difference between the wall and the monotonic clock since {@link #lostTimeNanos}. */
-    private long wallOffsetNanos = Long.MAX_VALUE;
+    private long wallOffsetNanos;
 
     /** The highest monotonic instant from which elapsed time may be understated. */
     private long lostTimeNanos = Instants.NEVER;
@@ -51,6 +51,7 @@ public final class ClockSampler {
         this.messenger = messenger;
         this.incarnation = incarnation;
         highestNanos = host.getMonotonicNanos();
+        wallOffsetNanos = host.getWallMillis() * 1_000_000 - highestNanos;
         nextRequestNanos = highestNanos;
     }
 
@@ -64,8 +65,10 @@ public final class ClockSampler {
         wallMillis = host.getWallMillis();
         long offsetNanos = wallMillis * 1_000_000 - nowNanos;
         // The second reading excludes a preemption between the two clocks.
-        if (offsetNanos - MAX_LOST_NANOS > wallOffsetNanos
-                && wallMillis * 1_000_000 - host.getMonotonicNanos() - MAX_LOST_NANOS > wallOffsetNanos) {
+        boolean hasFallenBehind = offsetNanos - MAX_LOST_NANOS > wallOffsetNanos
+                && wallMillis * 1_000_000 - host.getMonotonicNanos() - MAX_LOST_NANOS > wallOffsetNanos;
+        // A wall clock that is set back can hide a loss of the monotonic clock since the previous reading.
+        if (hasFallenBehind || offsetNanos + MAX_LOST_NANOS < wallOffsetNanos) {
             lostTimeNanos = highestNanos;
             wallOffsetNanos = offsetNanos;
         } else if (nowNanos < highestNanos) {
@@ -77,7 +80,7 @@ public final class ClockSampler {
         return nowNanos;
     }
 
-    /** Returns false if the monotonic clock has fallen behind the wall clock, or stepped back, since {@code nanos}. */
+    /** Returns false if the two clocks have moved apart, or the monotonic one has stepped back, since {@code nanos}. */
     public boolean canMeasureSince(long nanos) {
         return nanos > lostTimeNanos;
     }
