@@ -58,6 +58,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -89,6 +90,7 @@ public final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
     private volatile @Nullable HttpGateway gateway;
+    private LongSupplier digestMismatchCount = () -> 0;
 
     private Node(NodeConfig config) {
         this.config = config;
@@ -120,6 +122,11 @@ public final class Node implements AutoCloseable {
     /** Returns whether every replica on this node knows its owner and is current. */
     public boolean isServing() {
         return shards.stream().allMatch(ShardThread::isServing);
+    }
+
+    /** Returns how often a replica's state has differed from another's or from its log, also after {@link #close}. */
+    long getDigestMismatchCount() {
+        return digestMismatchCount.getAsLong();
     }
 
     /** Finishes HTTP requests and hands ownership over to other nodes, each for a bounded time, and stops. */
@@ -188,6 +195,7 @@ public final class Node implements AutoCloseable {
         monitor.addCounterSource(counters -> counters.put("is_unready", gateway != null && isServing() ? 0L : 1L));
         MetricsRegistry registry = register(new MetricsRegistry());
         ShardMetrics shardMetrics = new ShardMetrics(registry);
+        digestMismatchCount = shardMetrics::getDigestMismatchCount;
         log.setSyncListener(registry.addHistogram(
                 "velocity_fsync_duration_seconds", "Duration of the log's group commits.")::addSample);
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {

@@ -25,6 +25,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -49,6 +50,7 @@ public final class InProcessCluster implements AutoCloseable {
     private final UUID clusterId;
     private final List<Integer> ports = findFreePorts(2 * MAX_NODE_ID);
     private final Map<Integer, Node> nodes = new ConcurrentHashMap<>();
+    private final List<Node> startedNodes = new CopyOnWriteArrayList<>();
     private final Map<Integer, FeatureRange> supportedLevels = new ConcurrentHashMap<>();
     private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
     private final Set<Integer> foundedNodeIds = ConcurrentHashMap.newKeySet();
@@ -172,7 +174,9 @@ public final class InProcessCluster implements AutoCloseable {
 
     public void startNode(int nodeId) throws IOException {
         foundNode(nodeId);
-        nodes.put(nodeId, Node.start(loadConfig(nodeId)));
+        Node node = Node.start(loadConfig(nodeId));
+        startedNodes.add(node);
+        nodes.put(nodeId, node);
     }
 
     /** Starts the nodes that are not running, and waits until all serve. */
@@ -220,12 +224,16 @@ public final class InProcessCluster implements AutoCloseable {
                 .connect();
     }
 
+    /** Fails if a replica has diverged, which the cluster would otherwise repair unnoticed. */
     @Override
     public void close() throws IOException {
         stopAllNodes();
         for (int nodeId = 1; nodeId <= MAX_NODE_ID; nodeId++) {
             deleteMarker(nodeId);
         }
+        assertThat(startedNodes.stream().mapToLong(Node::getDigestMismatchCount).sum())
+                .as("digest mismatches")
+                .isZero();
     }
 
     private static List<Integer> findFreePorts(int count) {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.host.Operation;
 import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.protocol.ErrorCode;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
+import io.prometheus.metrics.core.metrics.Counter;
 import java.util.List;
 import java.util.function.Function;
 import org.slf4j.Logger;
@@ -19,7 +20,7 @@ public final class ShardMetrics implements ShardObserver {
     private final CounterDataPoint elections;
     private final DurationHistogram checkpoints;
     private final CounterDataPoint fetchedCheckpoints;
-    private final CounterDataPoint digestMismatches;
+    private final Counter digestMismatches;
 
     public ShardMetrics(MetricsRegistry registry) {
         requests = registry.addCounters(
@@ -74,6 +75,10 @@ public final class ShardMetrics implements ShardObserver {
     public void addDigestMismatch(int partition) {
         LOGGER.error("the replicas of partition {} have diverged; the one in the minority will be rebuilt", partition);
         digestMismatches.inc();
+    }
+
+    public long getDigestMismatchCount() {
+        return digestMismatches.getLongValue();
     }
 
     DurationHistogram getLatencies(Operation operation) {

@@ -127,6 +127,7 @@ public final class FaultSuite {
             probe.waitUntilRecovered();
             probe.waitUntilOwnershipIsEven();
             injectDataLosses(loadStarter, startNanos);
+            supervisor.requireNoDivergence();
             return createReport(null, load);
         } catch (IllegalStateException | VelocityException failure) {
             return createReport(String.valueOf(failure.getMessage()), load);

@@ -20,6 +20,7 @@ import java.util.function.BooleanSupplier;
 /** Stops and starts nodes, and watches them while it waits. Any other exit throws {@link IllegalStateException}. Not thread-safe. */
 final class NodeSupervisor {
     private static final String HALT_MESSAGE = "halting the node";
+    private static final String DIVERGENCE_MESSAGE = "have diverged";
     private static final String STOP_MESSAGE = "has stopped";
     private static final String TRANSFER_MESSAGE = "received a checkpoint";
 
@@ -45,6 +46,11 @@ final class NodeSupervisor {
                 .flatMap(node -> readLog(node, 0).lines())
                 .filter(line -> line.contains(TRANSFER_MESSAGE))
                 .count();
+    }
+
+    /** Throws if a running node has logged a divergence. The other processes were checked when they ended. */
+    void requireNoDivergence() {
+        runningNodes.values().forEach(this::requireNoDivergence);
     }
 
     void startNode(int nodeId) {
@@ -85,6 +91,7 @@ final class NodeSupervisor {
     /** Stops watching a node that is about to be removed. */
     void releaseNode(int nodeId) {
         checkNodes();
+        requireNoDivergence(cluster.getNode(nodeId));
         runningNodes.remove(nodeId);
     }
 
@@ -109,11 +116,19 @@ final class NodeSupervisor {
         }
     }
 
-    /** Throws if the node halted. */
+    /** Throws if the node halted or logged a divergence. */
     private void recordExit(LocalNode node) {
         runningNodes.remove(node.id());
         if (readProcessLog(node).contains(HALT_MESSAGE)) {
             throw createFailure(node, "halted");
+        }
+        requireNoDivergence(node);
+    }
+
+    /** The cluster rebuilds a diverged replica, so neither the recovery nor the history need show it. */
+    private void requireNoDivergence(LocalNode node) {
+        if (readProcessLog(node).contains(DIVERGENCE_MESSAGE)) {
+            throw createFailure(node, "logged that replicas have diverged");
         }
     }
 
