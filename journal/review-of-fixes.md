@@ -75,3 +75,36 @@ conflicts that outlive their event; guarded appends and calendar windows after l
   the discarded side has acknowledged are lost when it is restored again.
 
 These three were found by reading, and not reproduced.
+
+## Second review: quarantine, partial answers and moves
+
+Another reviewer read the changes after `90ace4f`: every removed or altered line of a test, and every changed line of the existing files in `checker`,
+`simulator` and `testkit`.
+
+| Change | Verdict |
+|---|---|
+| A digest mismatch no longer halts a node | **Weaker:** the halt was what failed the fault suite and the in-process tests, and the repair hid a divergence from both. Restored in `NodeSupervisor` and `InProcessCluster`. The simulator and `TestReplica` had kept the check. |
+| A partial answer may exceed the staleness bound | As strict. Only a read that asked gets the exception, it must be labelled stale, and the sources that it does not name keep the bound. Neither checker requires that a named source was really unavailable. |
+| The audit after a data loss takes outcomes from the feed | Justified: a lookup needs a binding that may be lost. Lookups are still compared where every event is kept. The audit is new in this range. |
+| The fault suite permits no halt on damage | Stricter. |
+| `PlacementTest` | As strict. Its model no longer lets a dead voter of another zone block a move, which the other two zones can commit. No assertion changed. |
+| `PeerWatchdogTest` | One expectation is inverted with the product: a peer that is silent from the start is now disconnected. The live peer must still stay connected. |
+| `MembershipTest` in `raft` | Stricter: one timeout of 1.5 s instead of two of 30 s. |
+| `MoveRecoveryTest` compares with the last reported capacity | Justified. It differs only for a node that sends no reports, whose capacity the scheduler cannot know. |
+| `close(Duration.ZERO)` in the client's tests | As strict. It is the former behaviour of `close()`, which `CloseTest` and `LifecycleTest` still call. |
+| `SchemaCommandsTest` | It lost one start of all three nodes before the wipe. The other two still restart from their checkpoints, and no assertion changed. |
+
+With another multiplier in `StateDigest`, every digest in the logs of 0.1.0 mismatches. `ReleasedDataTest` then failed only at the restored check: all three
+replicas agree with each other, which ends the quarantine.
+
+**Read without a finding.** A partial answer checks its tokens like any other, and its label covers every source. Only a replica that two independent
+voters contradict is replaced, the owner grants one repair at a time, and the replica keeps its log and vote. A second fetch after a failed load passes the
+index 0, but the store accepts nothing older than its manifest. A cancelled move keeps its abandoned target among the holders until the group confirms the newer target version.
+
+**Not fixed.** These were found by reading, and not reproduced. Each needs a divergence, which no fault of the guarantees causes.
+
+- A diverged replica answers until the next comparison. It can also be the source of deltas meanwhile, and its rebuild does not correct their destinations.
+- The quarantine is not stored. A replica that restarts from a checkpoint after the last mismatch in its log answers until a peer's sample arrives, and for another
+  second if only one peer is up.
+- An owner still logs and answers the writes that it had admitted before its quarantine.
+- A new copy of a diverged replica answers while the correct third replica is down, because nothing contradicts it.
