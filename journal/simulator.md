@@ -26,6 +26,11 @@ that the checks can fail.
 
 Seeds 1 to 100,000 passed again at `29dd07c`, and at `4308bb1` (834,367 faults, 135,569 checkpoint transfers).
 
+With clock faults, paired disk faults, clean reboots and storage failures, a run is about seven times slower (110 to 156 seeds/s on 8 cores). At `192eb13b`,
+3 of 115,000 seeds failed `P6_STALENESS_BOUND`, all from [one cause](log-time.md). After its fix the same seeds passed at `b9b08fa4`: 1,000,001 to
+1,100,000, and 10,000 with moves, 3,000 with schema changes and 2,000 with both. The first sweep of the 100,000 had about 62,000 suspensions for a clean
+reboot, 12,000 disks restored after a shutdown, and 14,000 pairs of an old and a wiped disk.
+
 ## Deliberate defects
 
 Each was introduced alone at the same commit, and run from seed 1 until about 10 seeds had failed, or 5,000 had passed.
