@@ -213,3 +213,65 @@ deliberate corruptions. On those machines the simulator passed 90,000 seeds and 
 | In one fault-suite run, ownership twice took about 50 s to even out | Open; within the suite's limit |
 
 Another checker repeated it on `6156ffe`, with power loss while compacted files were being deleted: **no violation** in 2.3 million recorded requests.
+
+## Sixth check
+
+This one followed the fixes after release 0.1.0. A new HTTP client and model in Python, written from the manual by someone who wrote none of the code, ran against three and six
+local nodes with 6 partitions. It found **no wrong value and no lost or doubled effect** in 1,143,812 recorded requests, and two answers that the manual did not describe.
+
+### Promises
+
+| Promise | Check of the recorded history |
+|---|---|
+| P1, P2 | One effect per event id and per idempotency key, whose spelling is quoted or plain at random in each attempt. Every acknowledged write is stored at its position. A conflict stays one after a retention of 8 s |
+| P3, P4 | Ten aggregates of a card and six of a merchant equal the model at the answer's offsets and `as_of`, unless labelled `incomplete`, which needs a cause. So do stored events and key state |
+| P5 | Tokens of new and duplicate appends, decisions, feed outcomes, included keys, and reads of cards, merchants, state, events and missing events |
+| P6 | An answer reflects what was acknowledged before it was sent, less its `staleness_ms`. Without a majority there is no acknowledgement and no `stale=false`. A partial answer is current for its other sources |
+| Refunds, hard limits | Every outcome follows from a replay in log order, for a 20 s limit and a daily one whose midnight falls inside the run. Events are up to 40 s late or 11 s early, and none is decided outside its window |
+| `exclude_current` | A retry has the first answer's aggregates, `as_of` and position, also after a restore. It has none only if the first call lacked the option or is 24 hours old |
+| Errors | Status, `retryable` and `outcome_unknown` match the code. A write that was only refused is not stored. Every 400, 404, 409 and 422 has a cause, and a conflict is final |
+| Schema changes | A limit's filter is changed and rolled back with no `aggregate_incomplete`. Each partition switches at one position, and added aggregates are exact unless labelled |
+| Backups | Two restores of one backup hold every write before `cut_time`, refuse old tokens, and decide nothing before `restore accept` |
+| Feed cursors | Cursors from before and after the backup skip and repeat nothing through both restores, and through an accepted data loss. An empty page is the end |
+| Recovery | After each fault, status becomes healthy and every partition accepts writes, with no action but starting the processes |
+
+The checker detected 17 of 17 changes to a recorded history, each by the intended rule: among them a wrong count, a shifted `as_of`, an old answer presented as fresh, an ignored token,
+a lost event, an exceeded charge and limit, an approved late event, a stored event that was only refused, and a skipped and a repeated outcome after a restore.
+
+### Runs
+
+A full run has these faults, most in a seeded order, and then the two restores under load:
+
+- Kills of one and all nodes, pauses of one and two zones, a clean restart, and damaged record files.
+- With a zone down: a clean reboot, a reboot after a kill, and a restored copy of a disk that holds the certificate of a clean stop.
+- An empty and an old disk that reach only a lagging replica.
+- One zone's clock a day ahead and behind, also ahead with a zone down; two zones' a day ahead; one node's monotonic clock an hour ahead; all clocks 15 s ahead.
+- A schema change during a kill, and its rollback and a backup during pauses. On six nodes, also moves during a kill and a pause, and pauses of two replicas of a partition.
+
+| Commit | Nodes | Faults | Requests |
+|---|---|---|---:|
+| `b540211` to `192eb13` | 3 and 6 | Ten runs while the code and the check still changed | 575,243 |
+| `30f3b6e` | 3; 6 | Full runs | 96,936; 116,149 |
+| `30f3b6e` | 3; 6 | All nodes killed during a schema change, a zone emptied during its rollback, and then two zones' disks lost and the loss accepted | 35,205; 30,688 |
+| `30f3b6e` | 3 | All clocks 15 s behind, then a day ahead; a kill of all nodes, a schema change and a rollback | 55,435 |
+| `264cad4` | 3; 6 | Full runs, with new seeds | 97,666; 111,971 |
+| `264cad4` | 3 | All clocks 15 s behind; accepted data loss | 24,519 |
+
+Each event of a batch counts as a request, and so does a refused connection; those were 13% in the last eight runs. After a clean reboot with a zone down, writes resumed 4 to 6 s after the process was started.
+
+The first versions of the check reported violations that were their own, and were corrected. They compared tokens across incarnations, used a dead connection and a stopped node for the audit, and expected a
+first answer to be replayed while all clocks were a day ahead, when it is 24 hours old in cluster time.
+
+### Findings
+
+| Finding | State |
+|---|---|
+| A replica without a majority gives partial answers that list the key's own partition in `missing_sources`. The manual said that it refuses. Their values and labels were right | The manual now allows it for the first 500 ms of a cut. The check counts these answers and checks them like the others |
+| A decision with a quoted idempotency key can end with `position_not_reached` while a replica copies a checkpoint: 7 requests, none with an effect. The manual says that this code ends only reads | Open on `264cad4` |
+
+### Not shown
+
+- Network cuts, delays, real power loss and peak load. The nodes shared one machine's loopback and page cache, at about 300 requests/s; a reboot was a stop and a deleted marker.
+- The Java client's own API, TLS, credentials, `import`, Kafka, data of 0.1.0, rolling upgrades, `restore --config`, full disks, exhausted memory and diverged replicas.
+- Composite keys, `min`, `first`, and capped distinct counts. An included key was checked only against bounds, because it has no `sources`.
+- After an accepted data loss, the aggregates of earlier merchants and the reuse of earlier idempotency keys for another card, for which the manual promises no exact result.
