@@ -41,8 +41,17 @@ final class DecisionCalls {
             return unquoted.get();
         }
         return findStoredSpelling(call, stream, request.getIdempotencyKey(), ReadOptions.DEFAULTS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateLookupFailure(failure)))
                 .thenCompose(key ->
                         (key.equals(unquotedKey) ? unquoted : prepareDecision(call, stream, request, key)).get());
+    }
+
+    /** {@code POSITION_NOT_REACHED} is an error of reads, which says nothing about a decision's effect. */
+    private static Throwable translateLookupFailure(Throwable failure) {
+        return Futures.unwrapFailure(failure) instanceof VelocityException refusal
+                        && refusal.getCode() == ErrorCode.POSITION_NOT_REACHED
+                ? new VelocityException(ErrorCode.NO_QUORUM, "the decision was not executed: " + refusal.getMessage())
+                : failure;
     }
 
     /** The result binds the idempotency key to the primary key in its own partition, then decides in the primary key's. */

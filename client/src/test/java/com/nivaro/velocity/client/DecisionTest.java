@@ -117,6 +117,12 @@ class DecisionTest extends FakeClusterFixture {
     }
 
     @Test
+    void reportsARefusedLookupOfTheQuotedKeyAsNoQuorum() {
+        cluster.handler = request -> request.refuse(ErrorCode.POSITION_NOT_REACHED);
+        assertFailure(client.decideAsync(STREAM, REFUND.withTimeout(SHORT_TIMEOUT)), ErrorCode.NO_QUORUM);
+    }
+
+    @Test
     void reportsUnknownBindingAsNoQuorumWithoutDeciding() throws Exception {
         CompletableFuture<DecisionResult> future = client.decideAsync(STREAM, REFUND.withTimeout(SHORT_TIMEOUT));
         cluster.takeRequest(FrameType.BIND, 1);
