@@ -5,6 +5,10 @@ import com.nivaro.velocity.server.threads.HeapLimits;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Option;
@@ -12,21 +16,39 @@ import picocli.CommandLine.Option;
 /** {@code velocity server}. */
 @Command(name = "server", description = "Run one node in the foreground. On SIGTERM it hands its partitions over.")
 final class ServerCommand implements Callable<Integer> {
+    /** A node can own partitions shortly before its start ends, but can also wait for its cluster without limit. */
+    private static final long START_TIMEOUT_SECONDS = 3;
+
     @Option(names = "--config", paramLabel = "F", required = true, description = "The node's configuration file.")
     private Path configFile = Path.of("");
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         HeapLimits.setDefaultSoftLimit();
-        Node node = Node.start(configFile);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> closeAndExit(node), "shutdown"));
+        CompletableFuture<@Nullable Node> startedNode = new CompletableFuture<>();
+        Thread shutdownHook = new Thread(() -> closeAndExit(startedNode), "shutdown");
+        Runtime.getRuntime().addShutdownHook(shutdownHook);
+        try {
+            startedNode.complete(Node.start(configFile));
+        } finally {
+            if (!startedNode.isDone()) {
+                Runtime.getRuntime().removeShutdownHook(shutdownHook);
+            }
+        }
         Thread.currentThread().join();
         return ExitCode.OK;
     }
 
     // The JVM would report a requested stop as a failure, with status 143.
-    private static void closeAndExit(Node node) {
-        node.close();
+    private static void closeAndExit(CompletableFuture<@Nullable Node> startedNode) {
+        Node node = startedNode
+                .completeOnTimeout(null, START_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
+        if (node == null) {
+            LoggerFactory.getLogger(ServerCommand.class).info("the node has stopped before the end of its start");
+        } else {
+            node.close();
+        }
         Runtime.getRuntime().halt(ExitCode.OK);
     }
 }
