@@ -122,3 +122,23 @@ unexplained. Rebuilding a wiped node took 10 s at the start and 92 s at the end,
 This was seen once on a full disk, with the reason `null`. Twenty-six `status` calls against three nodes on a full tmpfs did not
 reproduce it. The code allowed both symptoms: one failed connection attempt ended the request, and an exception without a message
 was printed as `null`. It now takes three failures in a row, and the exception's class is named.
+
+## Twelve seeds with operations
+
+`fault-test --loopback --rate 3000 --duration 150s --shards 1` at `264cad4a`, with seeds 716 to 727, each on its own 8-core machine; even seeds had three nodes and odd ones six.
+They completed 90 faults and 111 operations. No run printed a violation, but only those that passed finished their audits.
+
+| Seeds | Result |
+|---|---|
+| 717, 721, 723, 724 | Passed |
+| 716, 719, 722, 725, 727 | Killed by a 10-minute limit on the command, which was too short: an operation extends its fault. Three printed a failure while they were being killed. They count neither way |
+| 718 | **Failed, and fixed.** SIGTERM reached a node that was connected to its peers, but had not finished its start, and so had no shutdown hook. `ServerStopTest` covers a stop during the start; the seed was not repeated |
+| 720, 726 | **Failed, and not fixed.** After `lost-backfill` and a later restart, the suite's client refused the nodes, because their schema had its version with other names |
+
+The cause of the last row was found by reading. The loss took a schema version from the metadata group, the suite then applied a different schema, and that got the
+same version and revision numbers. Clients and partitions adopt only higher numbers. A client that is still connected therefore keeps the lost names, and a partition
+that has applied the lost revision would keep it too.
+
+Letting the client adopt the other names was rejected: requests in flight carry ids of the lost version, and partitions would still differ. The numbers must skip
+the lost ones, as epochs do. A version is an index into the metadata's list of schemas, so that needs a change of the format and a count of losses in the metadata.
+The same count would keep a [repeated loss](review-of-fixes.md) from reusing a timeline.

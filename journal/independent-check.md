@@ -275,3 +275,5 @@ first answer to be replayed while all clocks were a day ahead, when it is 24 hou
 - The Java client's own API, TLS, credentials, `import`, Kafka, data of 0.1.0, rolling upgrades, `restore --config`, full disks, exhausted memory and diverged replicas.
 - Composite keys, `min`, `first`, and capped distinct counts. An included key was checked only against bounds, because it has no `sources`.
 - After an accepted data loss, the aggregates of earlier merchants and the reuse of earlier idempotency keys for another card, for which the manual promises no exact result.
+
+The `position_not_reached` of a decision with a quoted key is now `no_quorum`. That change and the shutdown hook of `a09e99dd` came after this check.
