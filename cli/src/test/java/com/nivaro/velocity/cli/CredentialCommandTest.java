@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
+@Tag("extended")
 final class CredentialCommandTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
@@ -74,7 +75,6 @@ final class CredentialCommandTest {
     }
 
     @Test
-    @Tag("extended")
     void grantsAndRevokesOnRunningClusterWithTls() throws IOException {
         LocalCluster cluster = new LocalCluster(directory.resolve("cluster"));
         Path clusterDirectory = cluster.getDirectory();

@@ -28,10 +28,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Disks that fill up, fail or hold wrong bytes. A test is skipped where its tool is missing or not permitted. */
+@Tag("extended")
 public final class DiskFailureTest {
     private static final String STREAM = "transactions";
     private static final AppendOptions SHORT_TIMEOUT = AppendOptions.DEFAULTS.withTimeout(Duration.ofMillis(500));

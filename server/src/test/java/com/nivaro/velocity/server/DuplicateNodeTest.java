@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A second node 2 runs on other ports, as after a machine is cloned. */
+@Tag("extended")
 class DuplicateNodeTest {
     @TempDir
     Path directory;

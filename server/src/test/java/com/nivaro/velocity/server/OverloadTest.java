@@ -32,10 +32,12 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Too many connections and requests at shard 0 of a node whose peers are not running, so that every read waits. */
+@Tag("extended")
 final class OverloadTest {
     private static final int MAX_PENDING_REQUESTS = EngineOptions.DEFAULTS.maxPendingRequests();
     private static final long MAX_BUFFER_BYTES = 64 << 20;

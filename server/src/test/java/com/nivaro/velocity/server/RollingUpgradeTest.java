@@ -28,10 +28,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Real nodes whose builds support different feature levels. */
+@Tag("extended")
 final class RollingUpgradeTest {
     private static final FeatureRange OLD_RELEASE = new FeatureRange(1, 1);
     private static final FeatureRange NEW_RELEASE = new FeatureRange(1, 2);

@@ -13,10 +13,12 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The nodes run in this JVM, so a halt ends the test. */
+@Tag("extended")
 final class StorageFailureTest {
     private static final String STREAM = "transactions";
     private static final int EVENT_COUNT = 6_000;

@@ -34,6 +34,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Opens the data that release 0.1.0 wrote, and expects the answers that it gave. See {@code compatibility/}. */
+@Tag("extended")
 final class ReleasedDataTest {
     private static final Path RELEASE_DIRECTORY = Path.of("../compatibility/0.1.0");
 
@@ -93,7 +94,6 @@ final class ReleasedDataTest {
     }
 
     @Test
-    @Tag("extended")
     void restoresABackup() throws Exception {
         Path backupDirectory = directory.resolve("backup");
         extractArchive("backup.zip", backupDirectory);
@@ -108,7 +108,6 @@ final class ReleasedDataTest {
     }
 
     @Test
-    @Tag("extended")
     void servesARestoredClusterWhoseLossWasNotAcceptedYet() throws Exception {
         createCluster(UUID.fromString(recording.get("restored_cluster_id").asString()));
         extractArchive("restored.zip", directory);
