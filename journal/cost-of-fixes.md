@@ -19,6 +19,9 @@ another machine of this kind. The newer commit's p99.9 is worse in two pairs of 
 [background I/O](background-io.md), but these runs had no fsync probe, so neither the cause nor a regression is established. The next
 measurement needs that probe. One change to test is the heap's maximum, which went from 4 to 3 GiB.
 
+One later run of `5122268`, on the host where the fixes were developed, held the limit: p50 5.2 ms, p99.9 13.0 ms, 30.7 µs, 0.09% steal. Its probe, a direct
+synchronous write of 4 KiB every 10 ms, took at most 9.9 ms during the measurement. That points to the first host's disk, but has no run of 0.1.0 beside it.
+
 ## From empty state
 
 The same with `--warmup 12s --duration 15s --set ramp_up=8s`. The host delayed the first three runs, whose generator was late.
