@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
-import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.record.SortedRecordCursor;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -166,7 +166,7 @@ class GuardedAppendTest {
         replica.executeWrite(DECIDE, decision, NOW + 10_000);
         CheckpointCut cut = replica.getState().beginCheckpoint();
         List<Long> purgeTimes = new ArrayList<>();
-        for (RecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
+        for (SortedRecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
             assertThat(cut.recordExpiry().isExpired(cursor.getKey(), cursor.getValue()))
                     .isEqualTo(purgeTimes.isEmpty());
             purgeTimes.add(cut.recordExpiry().getPurgeTime(cursor.getKey(), cursor.getValue()));

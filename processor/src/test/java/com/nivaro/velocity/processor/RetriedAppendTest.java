@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
-import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.record.SortedRecordCursor;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -150,7 +150,8 @@ class RetriedAppendTest {
         append(encodeCharge(expiring, "e1", NOW, 1, false), NOW);
         assertRefused(encodeCharge(expiring, "e1", NOW + 9_000, 2, false), NOW, ErrorCode.IDENTITY_CONFLICT);
         assertRefused(encodeCharge(expiring, "e1", NOW + DAY, 2, false), NOW, ErrorCode.INVALID_INPUT);
-        RecordCursor cursor = replica.getState().beginCheckpoint().records().sortRecords();
+        SortedRecordCursor cursor =
+                replica.getState().beginCheckpoint().records().sortRecords();
         cursor.moveToNext();
 
         assertThat(createExpiry(NOW + 18_999).isExpired(cursor.getKey(), cursor.getValue()))
@@ -172,7 +173,7 @@ class RetriedAppendTest {
     private static List<Long> listRetainedAnswers(CheckpointCut cut, long logTime) {
         RecordExpiry expiry = createExpiry(logTime);
         List<Long> purgeTimes = new ArrayList<>();
-        for (RecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
+        for (SortedRecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
             if (RecordKeys.isAnswerKey(cursor.getKey()) && !expiry.isExpired(cursor.getKey(), cursor.getValue())) {
                 purgeTimes.add(expiry.getPurgeTime(cursor.getKey(), cursor.getValue()));
             }

@@ -128,8 +128,8 @@ public final class TestReplica implements AutoCloseable {
             return;
         }
         CheckpointCut cut = openCut;
-        for (RecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
-            storedRecords.put(HexFormat.of().formatHex(cursor.getKey()), cursor.getValue());
+        for (RecordCursor cursor = cut.records().openCursor(); cursor.moveToNext(); ) {
+            storedRecords.put(HexFormat.of().formatHex(cursor.copyKey()), cursor.copyValue());
         }
         segments.add(new Segment(cut.windowChunks(), cut.windowExpiryTime()));
         segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());

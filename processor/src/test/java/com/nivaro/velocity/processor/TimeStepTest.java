@@ -225,8 +225,8 @@ class TimeStepTest {
     private static int countExpiredRecords(TestReplica replica) {
         CheckpointCut cut = replica.getState().beginCheckpoint();
         int count = 0;
-        for (RecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
-            count += cut.recordExpiry().isExpired(cursor.getKey(), cursor.getValue()) ? 1 : 0;
+        for (RecordCursor cursor = cut.records().openCursor(); cursor.moveToNext(); ) {
+            count += cut.recordExpiry().isExpired(cursor.copyKey(), cursor.copyValue()) ? 1 : 0;
         }
         return count;
     }

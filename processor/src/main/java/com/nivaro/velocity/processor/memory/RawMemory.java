@@ -49,6 +49,11 @@ public final class RawMemory {
         return bytes;
     }
 
+    public static void getBytes(long address, byte[] array, int offset, int length) {
+        Objects.checkFromIndexSize(offset, length, array.length);
+        UnsafeApi.copyMemory(null, address, array, ARRAY_BASE_OFFSET + offset, length);
+    }
+
     public static void putBytes(long address, byte[] array, int offset, int length) {
         Objects.checkFromIndexSize(offset, length, array.length);
         UnsafeApi.copyMemory(array, ARRAY_BASE_OFFSET + offset, null, address, length);

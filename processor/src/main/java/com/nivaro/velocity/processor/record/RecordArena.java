@@ -58,6 +58,22 @@ final class RecordArena {
         return references;
     }
 
+    int getBlockCount() {
+        return blockCount;
+    }
+
+    long getBlockAddress(int blockIndex) {
+        return blockAddresses[blockIndex];
+    }
+
+    int getUsedBytes(int blockIndex) {
+        return blockUsedBytes[blockIndex];
+    }
+
+    int getRecordCount() {
+        return recordCount;
+    }
+
     long getAddress(int reference) {
         return blockAddresses[reference >>> OFFSET_BITS] + ((reference & ((1 << OFFSET_BITS) - 1)) << 1);
     }
@@ -124,7 +140,7 @@ final class RecordArena {
         return Math.max(BLOCK_BYTES, contentBytes + PADDING_BYTES);
     }
 
-    private static int getRecordBytes(int keyLength, int valueLength) {
+    static int getRecordBytes(int keyLength, int valueLength) {
         return (HEADER_BYTES + keyLength + valueLength + 1) & ~1;
     }
 

@@ -1,62 +1,33 @@
 package com.nivaro.velocity.processor.record;
 
-import com.nivaro.velocity.processor.memory.RawMemory;
+import java.util.Arrays;
 
 /**
- * Visits the newest record of each key of a {@link RecordGeneration} in unsigned lexicographic order of the keys. It
- * starts before the first record, and is valid until the generation is closed. Not thread-safe.
+ * Visits records in the order in which they were put, so a key may repeat, and its last value is the newest. It starts
+ * before the first record. The array and its content are valid until the next {@link #moveToNext}. Not thread-safe.
  */
-public final class RecordCursor {
-    private static final int PREFETCH_COUNT = 32;
-
-    private final RecordGeneration generation;
-    private final RecordArena arena;
-    private final int[] references;
-    private int nextIndex;
-    private int reference;
-
-    /** Keeps the compiler from removing loads that only fill the cache. */
-    @SuppressWarnings("UnusedVariable")
-    private int prefetchSink;
-
-    RecordCursor(RecordGeneration generation, RecordArena arena) {
-        this.generation = generation;
-        this.arena = arena;
-        references = RecordSorter.sortRecords(arena);
-    }
-
-    public int getRecordCount() {
-        return references.length;
-    }
-
+public interface RecordCursor {
     /** Moves to the next record, or returns false after the last. */
-    public boolean moveToNext() {
-        generation.requireOpen();
-        if (nextIndex == references.length) {
-            return false;
-        }
-        if (nextIndex % PREFETCH_COUNT == 0) {
-            prefetchRecords();
-        }
-        reference = references[nextIndex++];
-        return true;
+    boolean moveToNext();
+
+    /** Returns the array that holds the key, directly followed by the value. */
+    byte[] getArray();
+
+    int getKeyOffset();
+
+    int getKeyLength();
+
+    int getValueLength();
+
+    default int getValueOffset() {
+        return getKeyOffset() + getKeyLength();
     }
 
-    public byte[] getKey() {
-        return arena.copyKey(reference);
+    default byte[] copyKey() {
+        return Arrays.copyOfRange(getArray(), getKeyOffset(), getValueOffset());
     }
 
-    public byte[] getValue() {
-        return arena.copyValue(reference);
-    }
-
-    private void prefetchRecords() {
-        int sink = 0;
-        for (int i = nextIndex; i < Math.min(references.length, nextIndex + PREFETCH_COUNT); i++) {
-            long address = arena.getAddress(references[i]);
-            // The last byte is usually in a second cache line.
-            sink += RawMemory.getByte(RecordArena.getValueAddress(address) + RecordArena.getValueLength(address));
-        }
-        prefetchSink = sink;
+    default byte[] copyValue() {
+        return Arrays.copyOfRange(getArray(), getValueOffset(), getValueOffset() + getValueLength());
     }
 }

@@ -58,10 +58,21 @@ public final class RecordGeneration implements AutoCloseable {
         return arena.getAllocatedBytes() + index.getAllocatedBytes();
     }
 
-    /** Sorts the records on the calling thread, using 25 bytes of heap for each. */
-    public RecordCursor sortRecords() {
+    /** Returns the number of calls to {@link #put}. */
+    public int getPutCount() {
+        return arena.getRecordCount();
+    }
+
+    /** Returns a cursor over every put, including replaced ones. It is valid until {@link #close}. */
+    public RecordCursor openCursor() {
         requireOpen();
-        return new RecordCursor(this, arena);
+        return new ArenaCursor(this, arena);
+    }
+
+    /** Sorts the records on the calling thread, using 25 bytes of heap for each. */
+    public SortedRecordCursor sortRecords() {
+        requireOpen();
+        return new SortedRecordCursor(this, arena);
     }
 
     @Override

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatIllegalStateException;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
@@ -63,7 +65,7 @@ class RecordGenerationTest {
         var generation = new RecordGeneration(1);
         assertThat(generation.getAllocatedBytes()).isZero();
         generation.put(new byte[1], 0, 1, new byte[1], 0, 1);
-        RecordCursor cursor = generation.sortRecords();
+        RecordCursor cursor = generation.openCursor();
         generation.close();
         generation.close();
         assertThat(generation.getAllocatedBytes()).isZero();
@@ -73,11 +75,13 @@ class RecordGenerationTest {
 
     private void assertMatchesSortedMap(int putCount, IntFunction<byte[]> keys, IntFunction<byte[]> values) {
         Map<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+        List<Map.Entry<byte[], byte[]>> expectedPuts = new ArrayList<>();
         try (var generation = new RecordGeneration(random.nextLong())) {
             for (int i = 0; i < putCount; i++) {
                 byte[] key = keys.apply(i);
                 byte[] value = values.apply(i);
                 assertArrayEquals(expected.put(key, value), generation.get(key));
+                expectedPuts.add(Map.entry(key, value));
                 byte[] buffer = ByteBuffer.allocate(1 + key.length + value.length)
                         .put((byte) 7)
                         .put(key)
@@ -86,7 +90,14 @@ class RecordGenerationTest {
                 generation.put(buffer, 1, key.length, buffer, 1 + key.length, value.length);
             }
             assertThat(generation.getRecordCount()).isEqualTo(expected.size());
-            RecordCursor cursor = generation.sortRecords();
+            RecordCursor puts = generation.openCursor();
+            for (Map.Entry<byte[], byte[]> put : expectedPuts) {
+                assertThat(puts.moveToNext()).isTrue();
+                assertArrayEquals(put.getKey(), puts.copyKey());
+                assertArrayEquals(put.getValue(), puts.copyValue());
+            }
+            assertThat(puts.moveToNext()).isFalse();
+            SortedRecordCursor cursor = generation.sortRecords();
             expected.forEach((key, value) -> {
                 assertArrayEquals(value, generation.get(key));
                 assertThat(cursor.moveToNext()).isTrue();

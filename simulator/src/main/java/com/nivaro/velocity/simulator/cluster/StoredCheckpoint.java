@@ -28,9 +28,9 @@ record StoredCheckpoint(
 
     StoredCheckpoint addCut(RecoveryPoint newPoint, CheckpointCut cut) {
         Map<ByteBuffer, byte[]> newRecords = new HashMap<>(records);
-        RecordCursor cursor = cut.records().sortRecords();
+        RecordCursor cursor = cut.records().openCursor();
         while (cursor.moveToNext()) {
-            newRecords.put(ByteBuffer.wrap(cursor.getKey()), cursor.getValue());
+            newRecords.put(ByteBuffer.wrap(cursor.copyKey()), cursor.copyValue());
         }
         List<WindowSegment> newSegments = new ArrayList<>(segments);
         newSegments.add(new WindowSegment(List.copyOf(cut.windowChunks()), cut.windowExpiryTime()));

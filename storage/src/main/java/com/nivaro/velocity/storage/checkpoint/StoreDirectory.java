@@ -1,6 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.record.SortedRecordCursor;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
@@ -106,7 +106,7 @@ final class StoreDirectory implements AutoCloseable {
         long recordSequence = previous.recordSequence();
         List<FilterStage> filterStages = previous.filterStages();
         long purgeTime = cut.recordExpiry().isRetentionShortened() && recordSequence > 0 ? 0 : previous.purgeTime();
-        RecordCursor cursor = cut.records().sortRecords();
+        SortedRecordCursor cursor = cut.records().sortRecords();
         if (cursor.getRecordCount() > 0) {
             long[] hashes = new long[cursor.getRecordCount()];
             try (RecordFileWriter writer = database.createFileWriter(cut.recordExpiry(), pacer)) {
