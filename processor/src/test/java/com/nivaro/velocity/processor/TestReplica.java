@@ -21,7 +21,6 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** One replica with an in-memory log and checkpoint storage, driven as the engine drives it. */
@@ -44,6 +43,7 @@ public final class TestReplica implements AutoCloseable {
     private final int partition;
     private final int partitionCount;
     private final Map<String, byte[]> storedRecords = new HashMap<>();
+    private final StoredEvents storedEvents = new StoredEvents();
     private final List<Segment> segments = new ArrayList<>();
     private final List<byte[]> log = new ArrayList<>();
     private byte @Nullable [] metadata;
@@ -130,6 +130,7 @@ public final class TestReplica implements AutoCloseable {
         CheckpointCut cut = openCut;
         for (RecordCursor cursor = cut.records().openCursor(); cursor.moveToNext(); ) {
             storedRecords.put(HexFormat.of().formatHex(cursor.copyKey()), cursor.copyValue());
+            storedEvents.addRecord(cursor.copyKey(), cursor.copyValue());
         }
         segments.add(new Segment(cut.windowChunks(), cut.windowExpiryTime()));
         segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
@@ -140,13 +141,7 @@ public final class TestReplica implements AutoCloseable {
     }
 
     void scanRecords(RecordScan scan) {
-        for (Map.Entry<String, byte[]> record : new TreeMap<>(storedRecords)
-                .tailMap(HexFormat.of().formatHex(scan.getStartKey()))
-                .entrySet()) {
-            if (!scan.visitRecord(HexFormat.of().parseHex(record.getKey()), record.getValue())) {
-                return;
-            }
-        }
+        storedEvents.scanEvents(scan);
     }
 
     /** Checkpoints everything that has been applied. */

@@ -106,7 +106,7 @@ public final class Coverage {
 
     /** Returns whether the column has been fed the stored event, and so must be corrected when it changes. */
     public boolean includesEvent(byte[] recordKey, long eventOffset) {
-        return eventOffset > addedOffset || scanPosition.hasPassed(recordKey);
+        return eventOffset > addedOffset || scanPosition.hasPassed(recordKey, eventOffset);
     }
 
     /** Starts a backfill, unless one has run or the window has passed this partition's missing events. */
@@ -136,7 +136,7 @@ public final class Coverage {
     }
 
     public void advanceBackfill(ScanPosition end, long passedEventCount) {
-        scanPosition = end;
+        scanPosition = scanPosition.mergeWith(end);
         pendingEventCount = Math.max(0, pendingEventCount - passedEventCount);
     }
 

@@ -5,7 +5,6 @@ import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.EventRecord;
-import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.format.ScanPosition;
 import com.nivaro.velocity.processor.format.SizePrefix;
@@ -13,14 +12,14 @@ import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One step of a backfill. A scan of the checkpoint selects the events of a key range. The owner then latches and looks
+ * One step of a backfill. A scan of the checkpoint selects the events of a range of offsets. The owner then latches and looks
  * them up like the records of any write, so the command carries values that no decision changes before it is applied.
  */
 public final class BackfillBatch implements RecordScan, PreparedWrite {
@@ -34,11 +33,14 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
 
     private final StreamDefinition stream;
     private final RetentionHorizon horizon;
-    private final byte[] streamPrefix;
+    private final List<ScanPosition> positions;
     private final ScanPosition start;
     private final long lastOffset;
     private final long cutoff;
-    private final List<byte[]> eventKeys = new ArrayList<>();
+
+    /** The offsets of the selected events by record key, in ascending order. */
+    private final SequencedMap<ByteBuffer, Long> offsetsByKey = new LinkedHashMap<>();
+
     private ScanPosition end = ScanPosition.END;
     private int scannedCount;
     private int passedEventCount;
@@ -47,9 +49,9 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private BackfillBatch(StreamDefinition stream, List<Coverage> coverages, ApplyProgress progress) {
         this.stream = stream;
         horizon = progress.getHorizon();
-        streamPrefix = RecordKeys.createEventKey(stream.id(), new byte[0], 0, 0);
-        start = Collections.min(
-                coverages.stream().map(Coverage::getScanPosition).toList());
+        positions = coverages.stream().map(Coverage::getScanPosition).toList();
+        start = ScanPosition.afterOffset(
+                positions.stream().mapToLong(ScanPosition::getLastOffset).min().orElseThrow());
         lastOffset =
                 coverages.stream().mapToLong(Coverage::getAddedOffset).max().orElseThrow();
         cutoff = coverages.stream()
@@ -72,35 +74,47 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     }
 
     @Override
-    public byte[] getStartKey() {
-        return start.getNextKey(streamPrefix);
+    public int getStreamId() {
+        return stream.id();
+    }
+
+    @Override
+    public long getStartOffset() {
+        return start.getLastOffset() + 1;
+    }
+
+    @Override
+    public long getCutoff() {
+        return cutoff;
     }
 
     @Override
     public boolean visitRecord(byte[] key, byte[] value) {
-        if (Arrays.mismatch(key, streamPrefix) != streamPrefix.length) {
+        EventRecord event = EventRecord.decode(value);
+        if (event.offset() > lastOffset) {
             return false;
         }
         scannedCount++;
-        EventRecord event = EventRecord.decode(value);
-        if (event.offset() <= lastOffset && !event.isRejected()) {
+        if (!event.isRejected() && !positions.stream().allMatch(position -> position.hasPassed(key, event.offset()))) {
             passedEventCount++;
             if (event.time() > cutoff) {
-                eventKeys.add(key);
+                // An earlier event with this key has expired, and a key can be latched only once.
+                offsetsByKey.putLast(ByteBuffer.wrap(key), event.offset());
                 eventBytes += key.length + value.length;
             }
         }
         boolean isFull =
-                eventKeys.size() == MAX_EVENT_COUNT || scannedCount == MAX_SCANNED_COUNT || eventBytes >= MAX_BYTES;
+                offsetsByKey.size() == MAX_EVENT_COUNT || scannedCount == MAX_SCANNED_COUNT || eventBytes >= MAX_BYTES;
         if (isFull) {
-            end = ScanPosition.afterEvent(key);
+            end = ScanPosition.afterOffset(event.offset());
         }
         return !isFull;
     }
 
     @Override
+    @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole key.
     public byte[][] getRecordKeys() {
-        return eventKeys.toArray(byte[][]::new);
+        return offsetsByKey.keySet().stream().map(ByteBuffer::array).toArray(byte[][]::new);
     }
 
     @Override
@@ -108,15 +122,18 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
         int prefixOffset = CommandType.BACKFILL.beginCommand(entry);
         start.write(entry.writeVarLong(stream.id()));
         ScanPosition loggedEnd = end;
+        byte[][] keys = getRecordKeys();
+        List<Long> offsets = List.copyOf(offsetsByKey.values());
         for (int index = 0; index < stored.length; index++) {
-            // Decisions may have enlarged the events since the checkpoint.
+            // Decisions may have enlarged the events since they were appended.
             if (entry.getSize() - prefixOffset > 2 * MAX_BYTES) {
-                loggedEnd = ScanPosition.afterEvent(eventKeys.get(index - 1));
+                loggedEnd = ScanPosition.afterOffset(offsets.get(index - 1));
                 break;
             }
             EventRecord event = EventRecord.findRetained(stream, stored[index], horizon.getTime(timeMillis));
-            if (event != null && !event.isRejected()) {
-                entry.writeBoolean(true).writeSizedBytes(eventKeys.get(index)).writeSizedBytes(event.array());
+            // At another offset is a later event that uses the id of an expired one. The scan reaches it in its turn.
+            if (event != null && event.offset() == offsets.get(index) && !event.isRejected()) {
+                entry.writeBoolean(true).writeSizedBytes(keys[index]).writeSizedBytes(event.array());
             }
         }
         loggedEnd.write(entry.writeBoolean(false));

@@ -72,7 +72,7 @@ public final class SchemaApplier {
         StreamDefinition stream = windows.getSchema().getStreams().get(command.readVarInt());
         ScanPosition start = ScanPosition.read(command);
         Predicate<Coverage> continuesHere = coverage ->
-                coverage.isBackfilling() && coverage.getScanPosition().compareTo(start) >= 0;
+                coverage.isBackfilling() && coverage.getScanPosition().hasReached(start);
         FieldValues values = new FieldValues(stream.fields());
         long logTime = progress.getLogTime();
         while (command.readBoolean()) {
@@ -91,7 +91,7 @@ public final class SchemaApplier {
         for (KeyWindows key : windows.listWindows(stream.id())) {
             List<Coverage> advancing = key.getColumns().listCoverages().stream()
                     .filter(continuesHere)
-                    .filter(coverage -> coverage.getScanPosition().compareTo(end) < 0)
+                    .filter(coverage -> !coverage.getScanPosition().hasReached(end))
                     .toList();
             advancing.forEach(coverage -> coverage.advanceBackfill(end, passedEventCount));
             if (end.isEnd() && !advancing.isEmpty()) {

@@ -82,8 +82,8 @@ public enum CommandType {
     /** The next version of the schema: its {@code var} number and its source. */
     SCHEMA(50),
     /**
-     * Stored events for added columns: {@code var} stream, the sized key after which the range starts, for each event
-     * {@code true} and its sized key and value, {@code false}, the sized last key of the range, and the {@code var}
+     * Stored events for added columns: {@code var} stream, the {@link ScanPosition} at which the range starts, for each event
+     * {@code true} and its sized key and value, {@code false}, the position at which it ends, and the {@code var}
      * number of events that count as progress.
      */
     BACKFILL(51);

@@ -1,13 +1,18 @@
 package com.nivaro.velocity.processor.format;
 
 /**
- * A bounded visit of the checkpointed records that follow a key, in unsigned order of their keys. It is used by one
- * thread at a time.
+ * A bounded visit of a stream's checkpointed events in the order of their log offsets. An event is visited once, with any
+ * of its versions. It may have expired, and its key may since belong to another event. Used by one thread at a time.
  */
 public interface RecordScan {
-    /** Returns the first key to visit, if it exists. */
-    byte[] getStartKey();
+    int getStreamId();
 
-    /** Returns whether to continue with the next record. */
+    /** Returns the lowest offset to visit. */
+    long getStartOffset();
+
+    /** Returns the event time up to which events may be left out. */
+    long getCutoff();
+
+    /** Returns whether to continue with the next event. */
     boolean visitRecord(byte[] key, byte[] value);
 }

@@ -6,48 +6,74 @@ import java.util.Arrays;
 
 /**
  * How far a backfill has scanned a stream's events. This is the only class that knows the order of the scan, which is
- * that of the record keys. Immutable.
+ * that of the log offsets. Release 0.1.0 scanned in the order of the record keys, so a backfill that it began has passed
+ * an event if either its last key or its last offset has. Immutable.
  */
-public final class ScanPosition implements Comparable<ScanPosition> {
-    public static final ScanPosition START = new ScanPosition(new byte[0]);
+public final class ScanPosition {
+    /** Starts the encoding of an offset. No event's key starts with it, because its low bits are the kind. */
+    private static final byte OFFSET_MARKER = -1;
 
-    /** Sorts after every record key, because the kind in the low bits of the first byte of a key is less than 15. */
-    public static final ScanPosition END = new ScanPosition(new byte[] {-1});
+    public static final ScanPosition START = new ScanPosition(new byte[0], 0);
+
+    /** Its key sorts after every record key. */
+    public static final ScanPosition END = new ScanPosition(new byte[] {OFFSET_MARKER}, Long.MAX_VALUE);
 
     private final byte[] lastKey;
+    private final long lastOffset;
 
-    private ScanPosition(byte[] lastKey) {
+    private ScanPosition(byte[] lastKey, long lastOffset) {
         this.lastKey = lastKey;
+        this.lastOffset = lastOffset;
     }
 
-    /** Returns the position at which the scan has just passed the event with {@code recordKey}. */
-    public static ScanPosition afterEvent(byte[] recordKey) {
-        return new ScanPosition(recordKey);
+    /** Returns the position at which the scan has just passed the event at {@code offset}. */
+    public static ScanPosition afterOffset(long offset) {
+        return new ScanPosition(START.lastKey, offset);
     }
 
+    /** Reads sized bytes: the last key, after the marker and the {@code var} last offset unless that is 0 or the end. */
     public static ScanPosition read(ByteReader reader) {
-        return new ScanPosition(reader.readSizedBytes());
+        byte[] bytes = reader.readSizedBytes();
+        if (bytes.length == 0 || bytes[0] != OFFSET_MARKER) {
+            return new ScanPosition(bytes, 0);
+        }
+        if (bytes.length == 1) {
+            return END;
+        }
+        ByteReader content = new ByteReader(bytes, 1, bytes.length - 1);
+        long lastOffset = content.readVarLong();
+        return new ScanPosition(content.readBytes(content.getRemaining()), lastOffset);
     }
 
     public void write(ByteWriter writer) {
-        writer.writeSizedBytes(lastKey);
+        ByteWriter content = new ByteWriter();
+        if (lastOffset > 0 && !isEnd()) {
+            content.writeByte(OFFSET_MARKER).writeVarLong(lastOffset);
+        }
+        writer.writeSizedBytes(content.writeBytes(lastKey).toByteArray());
     }
 
-    /** Returns the lowest key that the scan of the records with {@code streamPrefix} has not passed. */
-    public byte[] getNextKey(byte[] streamPrefix) {
-        return lastKey.length == 0 ? streamPrefix : Arrays.copyOf(lastKey, lastKey.length + 1);
+    public long getLastOffset() {
+        return lastOffset;
     }
 
-    public boolean hasPassed(byte[] recordKey) {
-        return Arrays.compareUnsigned(recordKey, lastKey) <= 0;
+    public boolean hasPassed(byte[] recordKey, long offset) {
+        return offset <= lastOffset || Arrays.compareUnsigned(recordKey, lastKey) <= 0;
+    }
+
+    /** Returns whether this position has passed every event that {@code other} has. */
+    public boolean hasReached(ScanPosition other) {
+        return lastOffset >= other.lastOffset && Arrays.compareUnsigned(lastKey, other.lastKey) >= 0;
+    }
+
+    /** Returns the position that has passed the events of both. */
+    public ScanPosition mergeWith(ScanPosition other) {
+        return new ScanPosition(
+                Arrays.compareUnsigned(lastKey, other.lastKey) >= 0 ? lastKey : other.lastKey,
+                Math.max(lastOffset, other.lastOffset));
     }
 
     public boolean isEnd() {
-        return compareTo(END) == 0;
-    }
-
-    @Override
-    public int compareTo(ScanPosition other) {
-        return Arrays.compareUnsigned(lastKey, other.lastKey);
+        return lastOffset == Long.MAX_VALUE;
     }
 }

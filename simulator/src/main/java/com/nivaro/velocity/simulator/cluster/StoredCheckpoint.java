@@ -2,16 +2,19 @@ package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +43,15 @@ record StoredCheckpoint(
 
     @SuppressWarnings("ByteBufferBackingArray")
     void scanRecords(RecordScan scan) {
-        TreeMap<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
-        records.forEach((key, value) -> sorted.put(key.array(), value));
-        for (Map.Entry<byte[], byte[]> record :
-                sorted.tailMap(scan.getStartKey()).entrySet()) {
-            if (!scan.visitRecord(record.getKey(), record.getValue())) {
+        TreeMap<Long, byte[]> keysByOffset = new TreeMap<>();
+        records.forEach((key, value) -> {
+            if (RecordKeys.isEventKey(key.array())
+                    && RecordKeys.readStreamId(new ByteReader(key.array())) == scan.getStreamId()) {
+                keysByOffset.put(EventRecord.decode(value).offset(), key.array());
+            }
+        });
+        for (byte[] key : keysByOffset.tailMap(scan.getStartOffset()).values()) {
+            if (!scan.visitRecord(key, Objects.requireNonNull(records.get(ByteBuffer.wrap(key))))) {
                 return;
             }
         }

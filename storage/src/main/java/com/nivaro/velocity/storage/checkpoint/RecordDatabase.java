@@ -1,6 +1,8 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -12,7 +14,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.Checkpoint;
 import org.rocksdb.IngestExternalFileOptions;
@@ -150,12 +154,26 @@ public final class RecordDatabase implements AutoCloseable {
 
     void scanRecords(RecordScan scan) throws IOException {
         try (RocksIterator records = getDatabase().newIterator()) {
-            records.seek(scan.getStartKey());
-            while (records.isValid() && scan.visitRecord(records.key(), records.value())) {
-                records.next();
+            byte[] prefix = RecordKeys.createEventKey(scan.getStreamId(), new byte[0], 0, 0);
+            TreeMap<Long, byte[][]> lowest = new TreeMap<>();
+            for (records.seek(prefix);
+                    records.isValid() && Arrays.mismatch(records.key(), prefix) == prefix.length;
+                    records.next()) {
+                long offset = EventRecord.decode(records.value()).offset();
+                if (offset >= scan.getStartOffset()) {
+                    lowest.put(offset, new byte[][] {records.key(), records.value()});
+                    if (lowest.size() > 4096) {
+                        lowest.pollLastEntry();
+                    }
+                }
             }
             // A damaged block ends the iteration like the last record does.
             records.status();
+            for (byte[][] record : lowest.values()) {
+                if (!scan.visitRecord(record[0], record[1])) {
+                    return;
+                }
+            }
         } catch (RocksDBException cause) {
             throw translateFailure(cause);
         }

@@ -1,0 +1,28 @@
+package com.nivaro.velocity.processor;
+
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The first version of every event, as the history store scans them. */
+final class StoredEvents {
+    private final TreeMap<Long, Map.Entry<byte[], byte[]>> recordsByOffset = new TreeMap<>();
+
+    void addRecord(byte[] key, byte[] value) {
+        if (RecordKeys.isEventKey(key)) {
+            recordsByOffset.putIfAbsent(EventRecord.decode(value).offset(), Map.entry(key, value));
+        }
+    }
+
+    void scanEvents(RecordScan scan) {
+        for (var record : recordsByOffset.tailMap(scan.getStartOffset()).values()) {
+            if (RecordKeys.readStreamId(new ByteReader(record.getKey())) == scan.getStreamId()
+                    && !scan.visitRecord(record.getKey(), record.getValue())) {
+                return;
+            }
+        }
+    }
+}
