@@ -133,7 +133,7 @@ They completed 90 faults and 111 operations. No run printed a violation, but onl
 | 717, 721, 723, 724 | Passed |
 | 716, 719, 722, 725, 727 | Killed by a 10-minute limit on the command, which was too short: an operation extends its fault. Three printed a failure while they were being killed. They count neither way |
 | 718 | **Failed, and fixed.** SIGTERM reached a node that was connected to its peers, but had not finished its start, and so had no shutdown hook. `ServerStopTest` covers a stop during the start; the seed was not repeated |
-| 720, 726 | **Failed, and not fixed.** After `lost-backfill` and a later restart, the suite's client refused the nodes, because their schema had its version with other names |
+| 720, 726 | **Failed, and [fixed later](metadata-loss.md).** After `lost-backfill` and a later restart, the suite's client refused the nodes, because their schema had its version with other names |
 
 The cause of the last row was found by reading. The loss took a schema version from the metadata group, the suite then applied a different schema, and that got the
 same version and revision numbers. Clients and partitions adopt only higher numbers. A client that is still connected therefore keeps the lost names, and a partition

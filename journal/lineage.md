@@ -25,7 +25,7 @@ The agreement is not consensus. Two nodes can both win if a lower one becomes re
 maps then have different founder checksums, the nodes refuse each other, and one must be restored again. The price of the choice is that the
 `cluster_id` of the status differs from the configured one.
 
-A node that is restored while others of the earlier incarnation still run takes their map, and counts as an old disk.
+A node that is restored while others of the earlier incarnation still run takes their map, and [counts as a lost disk](metadata-loss.md#a-replica-set-that-is-restored-again).
 
 ## Cursors
 

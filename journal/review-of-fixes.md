@@ -74,7 +74,7 @@ conflicts that outlive their event; guarded appends and calendar windows after l
 - **Two restored nodes can choose different ids.** They refuse each other, and no partition has a majority under both, so no answer is wrong. Writes that
   the discarded side has acknowledged are lost when it is restored again.
 
-These three were found by reading, and not reproduced.
+These three were found by reading, and not reproduced. The first two have [since been fixed](metadata-loss.md).
 
 ## Second review: quarantine, partial answers and moves
 

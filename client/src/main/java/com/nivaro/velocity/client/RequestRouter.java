@@ -26,7 +26,7 @@ public final class RequestRouter {
      * The answer to an unrouted request.
      *
      * @param body the partition, the id of the node that has answered, and that node's answer
-     * @param schemaVersion the version that the receiver needs to decode {@code body}
+     * @param schemaVersion the wire version that the receiver needs to decode {@code body}
      */
     public record RoutedAnswer(ByteWriter body, long schemaVersion) {}
 
@@ -37,14 +37,14 @@ public final class RequestRouter {
     /**
      * Starts the request in {@code body}, which is not used after this call.
      *
-     * @param schemaVersion the latest version that the request's sender has been told
+     * @param schemaVersion the latest wire version that the request's sender has been told
      * @param pinnedNodeId the node that must answer a read, or {@code NodeAddress.NO_NODE}
      * @throws com.nivaro.velocity.protocol.codec.MalformedDataException if {@code body} is malformed
      */
     public CompletableFuture<RoutedAnswer> routeRequest(
             FrameType type, ByteReader body, long schemaVersion, int pinnedNodeId, long deadlineNanos) {
         ClusterMetadata cluster = submitter.getMetadata();
-        if (cluster == null || cluster.getSchema().version() < schemaVersion) {
+        if (cluster == null || cluster.getSchema().getWireVersion() < schemaVersion) {
             throw new VelocityException(
                     ErrorCode.NO_QUORUM, "the node has not loaded schema version=%s yet".formatted(schemaVersion));
         }
@@ -59,7 +59,7 @@ public final class RequestRouter {
             if (type == FrameType.READ_EVENT && holdsEvent(answer, partition)) {
                 request.writePrimaryKeyField(routed);
             }
-            return new RoutedAnswer(routed, cluster.getSchema().version());
+            return new RoutedAnswer(routed, cluster.getSchema().getWireVersion());
         };
         Call call = new Call(submitter, cluster, deadlineNanos);
         int partition = request.findPartition(cluster.getLayout().getPartitionCount());

@@ -110,6 +110,17 @@ class LifecycleTest extends FakeClusterFixture {
     }
 
     @Test
+    void neverRetriesARequestThatWasEncodedWithALostSchemaVersion() throws Exception {
+        CompletableFuture<AppendResult> future = client.appendAsync(FakeCluster.STREAM, FakeCluster.createEvent());
+        cluster.takeRequest(FrameType.APPEND, 1);
+        cluster.getNode(1).schema = new SchemaDescriptor(1, List.of(), 1);
+        cluster.getNode(1).closeSockets();
+        assertFailure(future, ErrorCode.OUTCOME_UNKNOWN);
+        assertFailure(startShortAppend(), ErrorCode.UNKNOWN_STREAM);
+        assertThat(cluster.getWaitingRequestCount()).isZero();
+    }
+
+    @Test
     void mergesShardsAndPrefersOwnerOfHighestEpoch() {
         cluster.getNode(3).close();
         cluster.handler = request -> request.answer(new ShardStatus(

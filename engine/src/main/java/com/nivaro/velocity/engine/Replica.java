@@ -126,7 +126,8 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
                 partition,
                 raft.getCompletedTargetVersion(),
                 appliedBytes,
-                getState().getSchemaReadiness());
+                getState().getSchemaReadiness(),
+                raft.canPropose() ? raft.getEpoch() : 0);
     }
 
     boolean isServing(long nowNanos) {

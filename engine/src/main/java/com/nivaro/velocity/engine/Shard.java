@@ -44,6 +44,7 @@ public final class Shard implements AutoCloseable {
     private final RequestDispatcher requestDispatcher;
     private final PeerDispatcher peerDispatcher;
     private long nextMeasurementNanos;
+    private long reachedEpoch;
 
     public Shard(ShardConfig config, ShardHost host, List<RecoveredPartition> partitions) {
         this.host = host;
@@ -107,9 +108,17 @@ public final class Shard implements AutoCloseable {
         context.schemas().adoptCommitted(schema);
     }
 
+    /** Makes every timeline that accepted data loss starts on this shard exceed that of {@code epoch}. */
+    public void recordReachedEpoch(long epoch) {
+        reachedEpoch = epoch;
+        replicas.getAll().forEach(replica -> replica.getRaft().recordReachedEpoch(epoch));
+    }
+
     /** Starts a replica. An empty one becomes a learner, and fills itself from its peers. */
     public void addReplica(RecoveredPartition recovered) {
-        replicas.addReplica(new Replica(context, rounds, recovered, host.getMonotonicNanos()));
+        Replica replica = new Replica(context, rounds, recovered, host.getMonotonicNanos());
+        replica.getRaft().recordReachedEpoch(reachedEpoch);
+        replicas.addReplica(replica);
     }
 
     /**

@@ -22,7 +22,7 @@ public final class EventFormat {
 
     private static final int FIRST_FIELD_COLUMN = 2;
 
-    private final long schemaVersion;
+    private final SchemaDescriptor schema;
     private final SchemaDescriptor.Stream stream;
     private final Field[] columns;
     private final boolean[] isKey;
@@ -34,7 +34,7 @@ public final class EventFormat {
     public EventFormat(SchemaDescriptor schema, String streamName, ValueFormat valueFormat, @Nullable String decision) {
         this.valueFormat = valueFormat;
         this.decision = decision;
-        schemaVersion = schema.version();
+        this.schema = schema;
         stream = getStream(schema, streamName);
         columns = Stream.concat(
                         Stream.of(
@@ -75,13 +75,15 @@ public final class EventFormat {
         return new VelocityException(ErrorCode.INVALID_INPUT, message);
     }
 
-    /** Returns the format for {@code schema}, which is this one if that is not newer. */
-    public EventFormat withSchema(SchemaDescriptor schema) {
-        return schema.version() <= schemaVersion ? this : new EventFormat(schema, stream.name(), valueFormat, decision);
+    /** Returns the format for {@code newSchema}, which is this one if that is not newer. */
+    public EventFormat withSchema(SchemaDescriptor newSchema) {
+        return newSchema.getWireVersion() <= schema.getWireVersion()
+                ? this
+                : new EventFormat(newSchema, stream.name(), valueFormat, decision);
     }
 
     public String describeSchema() {
-        return "schema version %s has the columns %s".formatted(schemaVersion, columnNames);
+        return "schema version %s has the columns %s".formatted(schema.version(), columnNames);
     }
 
     public String getStreamName() {

@@ -72,7 +72,7 @@ class BackfillLossTest {
 
     private Schema advanceRevision() {
         return SECOND.advanceRevision(
-                List.of(new ReplicaReport(0, 0, 0, replica.getState().getSchemaReadiness())), 1);
+                List.of(new ReplicaReport(0, 0, 0, replica.getState().getSchemaReadiness(), 0)), 1);
     }
 
     private void applyAndBackfill(Schema schema) {

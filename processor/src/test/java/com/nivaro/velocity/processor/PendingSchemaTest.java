@@ -123,7 +123,7 @@ class PendingSchemaTest {
 
     private Schema advanceRevision(Schema schema) {
         return schema.advanceRevision(
-                List.of(new ReplicaReport(0, 0, 0, replica.getState().getSchemaReadiness())), 1);
+                List.of(new ReplicaReport(0, 0, 0, replica.getState().getSchemaReadiness(), 0)), 1);
     }
 
     private List<Object> appendEvent(long amount, long time) {

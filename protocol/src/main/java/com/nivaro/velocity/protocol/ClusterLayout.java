@@ -268,6 +268,10 @@ public final class ClusterLayout {
         return withPlacement(partition, old -> old.withPreferredZone(zoneIndex));
     }
 
+    public ClusterLayout withVersion(long newVersion) {
+        return new ClusterLayout(clusterId, newVersion, members.values(), placements);
+    }
+
     /** Returns the same version, in which a node that is also in {@code addresses} has the address given there. */
     public ClusterLayout overrideAddresses(List<NodeAddress> addresses) {
         Map<Integer, Member> newMembers = new HashMap<>(members);

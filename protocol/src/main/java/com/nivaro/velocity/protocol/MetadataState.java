@@ -31,7 +31,8 @@ public record MetadataState(
         List<SchemaSource> schemas,
         FeatureLevels featureLevels,
         @Nullable LastBackup lastBackup,
-        List<NodeAddress> formerAddresses) {
+        List<NodeAddress> formerAddresses,
+        ServiceHistory serviceHistory) {
     public static MetadataState createInitial(ClusterLayout layout, String schemaText) {
         int initialMembersChecksum = layout.getNodes().stream()
                 .map(node -> node.id() + ":" + node.zone())
@@ -46,7 +47,8 @@ public record MetadataState(
                 List.of(new SchemaSource(schemaText, false)),
                 FeatureLevels.createFinalized(FeatureRange.CURRENT_BUILD.maxLevel()),
                 null,
-                List.of());
+                List.of(),
+                ServiceHistory.INITIAL);
     }
 
     public static MetadataState read(ByteReader reader) {
@@ -59,7 +61,8 @@ public record MetadataState(
                 readSchemas(reader),
                 reader.hasRemaining() ? FeatureLevels.read(reader) : FeatureLevels.FIRST,
                 reader.hasRemaining() && reader.readBoolean() ? LastBackup.read(reader) : null,
-                reader.hasRemaining() ? reader.readList(NodeAddress::read) : List.of());
+                reader.hasRemaining() ? reader.readList(NodeAddress::read) : List.of(),
+                reader.hasRemaining() ? ServiceHistory.read(reader) : ServiceHistory.INITIAL);
         if (state.schemas.isEmpty()) {
             throw new MalformedDataException("the metadata has no schema");
         }
@@ -85,6 +88,7 @@ public record MetadataState(
             lastBackup.write(writer);
         }
         writer.writeList(formerAddresses, NodeAddress::write);
+        serviceHistory.write(writer);
     }
 
     /** The encoding of release 0.1.0 ends before the compiled forms, so its clients can read this one. */
@@ -107,6 +111,11 @@ public record MetadataState(
                 .toList());
     }
 
+    /** Returns how often the metadata group has continued after accepted data loss. */
+    public long getLossCount() {
+        return LossCounts.getLossCount(version);
+    }
+
     /** Returns the number of moves that are planned or in progress. */
     public int countRemainingMoves() {
         return plan.size()
@@ -123,12 +132,22 @@ public record MetadataState(
                 schemas,
                 featureLevels,
                 lastBackup,
-                formerAddresses);
+                formerAddresses,
+                serviceHistory);
     }
 
     public MetadataState withInitialMembersChecksum(int checksum) {
         return new MetadataState(
-                version, checksum, layout, plan, removedNodeIds, schemas, featureLevels, lastBackup, formerAddresses);
+                version,
+                checksum,
+                layout,
+                plan,
+                removedNodeIds,
+                schemas,
+                featureLevels,
+                lastBackup,
+                formerAddresses,
+                serviceHistory);
     }
 
     public MetadataState withPlacement(ClusterLayout newLayout, List<PlannedMove> newPlan) {
@@ -141,7 +160,8 @@ public record MetadataState(
                 schemas,
                 featureLevels,
                 lastBackup,
-                formerAddresses);
+                formerAddresses,
+                serviceHistory);
     }
 
     public MetadataState withRemovedNodeIds(List<Integer> nodeIds) {
@@ -154,7 +174,8 @@ public record MetadataState(
                 schemas,
                 featureLevels,
                 lastBackup,
-                formerAddresses);
+                formerAddresses,
+                serviceHistory);
     }
 
     public MetadataState withSchemas(List<SchemaSource> newSchemas) {
@@ -167,7 +188,8 @@ public record MetadataState(
                 List.copyOf(newSchemas),
                 featureLevels,
                 lastBackup,
-                formerAddresses);
+                formerAddresses,
+                serviceHistory);
     }
 
     public MetadataState withFeatureLevels(FeatureLevels levels) {
@@ -180,7 +202,8 @@ public record MetadataState(
                 schemas,
                 levels,
                 lastBackup,
-                formerAddresses);
+                formerAddresses,
+                serviceHistory);
     }
 
     public MetadataState withLastBackup(LastBackup backup) {
@@ -193,7 +216,8 @@ public record MetadataState(
                 schemas,
                 featureLevels,
                 backup,
-                formerAddresses);
+                formerAddresses,
+                serviceHistory);
     }
 
     public MetadataState withFormerAddresses(List<NodeAddress> addresses) {
@@ -206,6 +230,21 @@ public record MetadataState(
                 schemas,
                 featureLevels,
                 lastBackup,
-                List.copyOf(addresses));
+                List.copyOf(addresses),
+                serviceHistory);
+    }
+
+    public MetadataState withServiceHistory(ServiceHistory history) {
+        return new MetadataState(
+                version,
+                initialMembersChecksum,
+                layout,
+                plan,
+                removedNodeIds,
+                schemas,
+                featureLevels,
+                lastBackup,
+                formerAddresses,
+                history);
     }
 }

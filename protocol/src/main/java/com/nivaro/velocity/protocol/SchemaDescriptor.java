@@ -6,13 +6,21 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The names and types that a client needs to encode requests. The index of an element is its id on the wire. A later
  * version only appends elements, so it still lists the keys, aggregates and decisions that have been dropped.
+ *
+ * @param lossCount rises when accepted data loss may have taken versions, whose numbers and ids are then used again
  */
-public record SchemaDescriptor(long version, List<Stream> streams) {
+public record SchemaDescriptor(long version, List<Stream> streams, long lossCount) {
+    public SchemaDescriptor(long version, List<Stream> streams) {
+        this(version, streams, 0);
+    }
+
     /** The type of a field or parameter. Every type but {@link #STRING} is an integer on the wire. */
     public enum FieldType {
         STRING,
@@ -44,6 +52,10 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
 
         public Field(String name, FieldType type, boolean required, boolean mutable) {
             this(name, type, required, mutable, false);
+        }
+
+        boolean hasSameEncoding(Field other) {
+            return withDefaultText(null).equals(other.withDefaultText(null));
         }
 
         static Field read(ByteReader reader) {
@@ -89,6 +101,12 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
                     reader.readBoolean());
         }
 
+        boolean keepsIdsOf(Key earlier) {
+            return name.equals(earlier.name)
+                    && fieldIds.equals(earlier.fieldIds)
+                    && startsWith(aggregateNames, earlier.aggregateNames, String::equals);
+        }
+
         boolean isAmongFields(int fieldCount) {
             return !fieldIds.isEmpty() && fieldIds.stream().allMatch(fieldId -> fieldId < fieldCount);
         }
@@ -103,6 +121,10 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
 
     /** A declared decision. */
     public record Decision(String name, List<Field> parameters) {
+        boolean keepsIdsOf(Decision earlier) {
+            return name.equals(earlier.name) && startsWith(parameters, earlier.parameters, Field::hasSameEncoding);
+        }
+
         static Decision read(ByteReader reader) {
             return new Decision(reader.readString(), reader.readList(Field::read));
         }
@@ -128,6 +150,14 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
         public Stream(
                 String name, List<Field> fields, List<Key> keys, List<Field> stateFields, List<Decision> decisions) {
             this(name, fields, keys, stateFields, decisions, true);
+        }
+
+        boolean keepsIdsOf(Stream earlier) {
+            return name.equals(earlier.name)
+                    && startsWith(fields, earlier.fields, Field::hasSameEncoding)
+                    && startsWith(keys, earlier.keys, Key::keepsIdsOf)
+                    && startsWith(stateFields, earlier.stateFields, Field::hasSameEncoding)
+                    && startsWith(decisions, earlier.decisions, Decision::keepsIdsOf);
         }
 
         static Stream read(ByteReader reader) {
@@ -159,11 +189,30 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
     }
 
     public static SchemaDescriptor read(ByteReader reader) {
-        return new SchemaDescriptor(reader.readVarLong(), reader.readList(Stream::read));
+        long wireVersion = reader.readVarLong();
+        long lossCount = LossCounts.getLossCount(wireVersion);
+        return new SchemaDescriptor(
+                wireVersion - LossCounts.getFirstNumber(lossCount), reader.readList(Stream::read), lossCount);
+    }
+
+    /** Returns the number that orders descriptors. Unlike {@link #version}, it also rises across accepted data loss. */
+    public long getWireVersion() {
+        return LossCounts.getFirstNumber(lossCount) + version;
+    }
+
+    /** Returns whether every id of {@code earlier} has the same name and encoding here. */
+    public boolean keepsIdsOf(SchemaDescriptor earlier) {
+        return startsWith(streams, earlier.streams, Stream::keepsIdsOf);
+    }
+
+    private static <T> boolean startsWith(List<T> elements, List<T> prefix, BiPredicate<T, T> matcher) {
+        return prefix.size() <= elements.size()
+                && IntStream.range(0, prefix.size())
+                        .allMatch(index -> matcher.test(elements.get(index), prefix.get(index)));
     }
 
     public void write(ByteWriter writer) {
-        writer.writeVarLong(version).writeList(streams, Stream::write);
+        writer.writeVarLong(getWireVersion()).writeList(streams, Stream::write);
     }
 
     /** Returns whether requests are encoded alike for both. The trailer takes no part, and a node of 0.1.0 sends none. */
@@ -207,6 +256,6 @@ public record SchemaDescriptor(long version, List<Stream> streams) {
                     stream.decisions,
                     mayHaveQuotedKeys));
         }
-        return new SchemaDescriptor(version, List.copyOf(completeStreams));
+        return new SchemaDescriptor(version, List.copyOf(completeStreams), lossCount);
     }
 }

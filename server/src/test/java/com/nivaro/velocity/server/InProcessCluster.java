@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Three nodes in the test's JVM, on loopback, with the schema of {@code examples/payments.yaml}. */
@@ -131,6 +132,34 @@ public final class InProcessCluster implements AutoCloseable {
                                 "nodes:\n  - {id: %s, zone: %s, address: \"127.0.0.1:%s\"}\n"
                                         .formatted(nodeId, node.zone(), node.port())));
         return node;
+    }
+
+    /** Makes the configuration that of six nodes, which form two replica sets, and returns their ids. */
+    public List<Integer> configureSixNodes() throws IOException {
+        StringBuilder members = new StringBuilder();
+        for (int nodeId = 1; nodeId <= MAX_NODE_ID; nodeId++) {
+            NodeAddress node =
+                    NODE_IDS.contains(nodeId) ? loadConfig(1).layout().getNode(nodeId) : configureJoiningNode(nodeId);
+            members.append(
+                    "  - {id: %s, zone: %s, address: \"127.0.0.1:%s\"}\n".formatted(nodeId, node.zone(), node.port()));
+        }
+        List<Integer> nodeIds = IntStream.rangeClosed(1, MAX_NODE_ID).boxed().toList();
+        for (int nodeId : nodeIds) {
+            Path file = getConfigFile(nodeId);
+            Files.writeString(file, Files.readString(file).replaceFirst("(  - \\{id.*\n)+", members.toString()));
+        }
+        return nodeIds;
+    }
+
+    /** Accepts data loss on every running node until the cluster is healthy. */
+    public void acceptDataLoss(VelocityClient client) {
+        waitUntil("the loss is accepted", () -> {
+            nodes.keySet()
+                    .forEach(nodeId -> client.acceptDataLossAsync(nodeId)
+                            .exceptionally(_ -> null)
+                            .join());
+            return client.getStatus().isHealthy();
+        });
     }
 
     /** Takes effect at the node's next start. */

@@ -56,6 +56,7 @@ abstract class SchemaChangeCommand extends ClientCommand {
                 || (!current.isPending() && !current.getDefects().isEmpty())
                 || next.getHistory().entries().size()
                         != current.getHistory().entries().size()
+                || state.sources().getLast().text().isEmpty()
                 || (allowsRefusals && current.isPending())
                 || (source.backfills() && needsBackfill(client, state));
         SchemaReport report = new SchemaReport(isNew ? next.getVersion() : current.getVersion());

@@ -29,7 +29,7 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
         long targetVersion = Objects.requireNonNullElse(version, latest.getRollbackVersion());
         String text = RollbackText.createText(
                 state.getText(targetVersion, VERSION_OPTION),
-                state.sources().getLast().text(),
+                state.getText(latest.getVersion(), VERSION_OPTION),
                 latest);
         return changeSchema(client, state, new SchemaSource(text, true), "schema version " + targetVersion);
     }

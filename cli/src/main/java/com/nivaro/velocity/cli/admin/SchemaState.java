@@ -44,9 +44,10 @@ record SchemaState(List<SchemaSource> sources, Schema latest, List<SchemaProgres
         }
         String text = sources.get((int) version - 1).text();
         if (text.isEmpty()) {
-            throw new IllegalArgumentException(
-                    "schema version %s has been compacted: the cluster keeps the text of recent versions only"
-                            .formatted(version));
+            throw new IllegalArgumentException((version == sources.size()
+                            ? "accepted data loss has taken the text of schema version %s; apply its file again"
+                            : "schema version %s has been compacted: the cluster keeps the text of recent versions only")
+                    .formatted(version));
         }
         return text;
     }

@@ -7,6 +7,7 @@ import com.nivaro.velocity.fuzz.Inputs;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -34,7 +35,9 @@ public final class MetadataTarget implements FuzzTarget {
                             new FeatureRange(1, 2),
                             FeatureLevels.FIRST,
                             new DiskReport(9000, 100, 200, 300, Map.of(0, 500L)),
-                            new MemoryReport(400, 8000))
+                            new MemoryReport(400, 8000),
+                            1,
+                            new SchemaSource("", false, new byte[] {1}))
                     .write(steps.writeByte(nodeId));
         }
         new MetadataCommand.FinalizeUpgrade(2).write(steps.writeByte(NodeAddress.NO_NODE));

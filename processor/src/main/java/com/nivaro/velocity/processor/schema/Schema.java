@@ -94,6 +94,13 @@ public final class Schema {
         return schema;
     }
 
+    /** Returns this revision, with successors whose numbers are at least {@code firstNumber}. */
+    public Schema skipRevisionsBelow(long firstNumber) {
+        return firstNumber <= revision.nextNumber()
+                ? this
+                : new Schema(source, revision.withNextNumber(firstNumber), firstVersion);
+    }
+
     /** Returns the revision in which the pending version serves. */
     public Schema completeSwitch() {
         return createRevision(source, revision.completeSwitch(), firstVersion);

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param backfillNumber a partition that comes from an earlier revision than this backfills its incomplete columns
  * @param rollbackVersion the last version that served with other declarations, or 0
  * @param pending the declarations of {@code version} while they do not serve yet, and otherwise null
+ * @param nextNumber the number of a successor; it is not stored
  */
 record SchemaRevision(
         long version,
@@ -32,8 +33,20 @@ record SchemaRevision(
         long rollbackVersion,
         CompiledSchema serving,
         @Nullable CompiledSchema pending,
-        AggregateHistory history) {
+        AggregateHistory history,
+        long nextNumber) {
     private static final int FORMAT_VERSION = 1;
+
+    private SchemaRevision(
+            long version,
+            long number,
+            long backfillNumber,
+            long rollbackVersion,
+            CompiledSchema serving,
+            @Nullable CompiledSchema pending,
+            AggregateHistory history) {
+        this(version, number, backfillNumber, rollbackVersion, serving, pending, history, number + 1);
+    }
 
     static SchemaRevision createFirst(CompiledSchema declared) {
         return new SchemaRevision(
@@ -44,6 +57,11 @@ record SchemaRevision(
                 declared,
                 null,
                 AggregateHistory.EMPTY.addRevision(1, declared.streams(), KeyDefinition::aggregates));
+    }
+
+    SchemaRevision withNextNumber(long newNextNumber) {
+        return new SchemaRevision(
+                version, number, backfillNumber, rollbackVersion, serving, pending, history, newNextNumber);
     }
 
     CompiledSchema getDeclared() {
@@ -60,13 +78,13 @@ record SchemaRevision(
         List<StreamDefinition> interim = transition.listInterimStreams();
         return new SchemaRevision(
                 version + 1,
-                number + 1,
-                backfills ? number + 1 : backfillNumber,
+                nextNumber,
+                backfills ? nextNumber : backfillNumber,
                 pending == null ? version : rollbackVersion,
                 new CompiledSchema(interim, serving.fingerprint(), serving.defects()),
                 declared,
                 history.addRevision(
-                        number + 1,
+                        nextNumber,
                         declared.streams(),
                         key -> Stream.of(interim.get(key.streamId()).keys().get(key.index()), key)
                                 .flatMap(either -> either.aggregates().stream())
@@ -77,12 +95,12 @@ record SchemaRevision(
     SchemaRevision addServingVersion(CompiledSchema declared, boolean backfills) {
         return new SchemaRevision(
                 version + 1,
-                number + 1,
-                backfills ? number + 1 : backfillNumber,
+                nextNumber,
+                backfills ? nextNumber : backfillNumber,
                 pending == null && declared.fingerprint() != serving.fingerprint() ? version : rollbackVersion,
                 declared,
                 null,
-                history.addRevision(number + 1, declared.streams(), KeyDefinition::aggregates));
+                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates));
     }
 
     /** A partition that has missed the pending revision has no events in the new columns, so it backfills them. */
@@ -90,17 +108,17 @@ record SchemaRevision(
         CompiledSchema declared = getDeclared();
         return new SchemaRevision(
                 version,
-                number + 1,
+                nextNumber,
                 number,
                 rollbackVersion,
                 declared,
                 null,
-                history.addRevision(number + 1, declared.streams(), KeyDefinition::aggregates));
+                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates));
     }
 
     SchemaRevision rebuildColumns(Collection<ColumnReference> columns) {
-        AggregateHistory rebuilt = history.addRebuild(number + 1, serving.streams(), columns);
-        return new SchemaRevision(version, number + 1, number + 1, rollbackVersion, serving, pending, rebuilt);
+        AggregateHistory rebuilt = history.addRebuild(nextNumber, serving.streams(), columns);
+        return new SchemaRevision(version, nextNumber, nextNumber, rollbackVersion, serving, pending, rebuilt);
     }
 
     byte[] encode() {

@@ -17,13 +17,18 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The data directory of a node that has no cluster map. The empty file {@code founder} records that the node has never
  * served: it is created while no configured node has a map, and deleted before the first replica starts.
  */
 public record FounderDisk(NodeConfig config, DataDirectory directory) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(FounderDisk.class);
+
     /** Returns whether the directory is left from a cluster that has run, although its map is missing or damaged. */
     public boolean hasData() {
         return !isPrepared()
@@ -45,6 +50,14 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
     public MetadataSnapshot storeFirstState(MetadataState state) throws IOException {
         if (isPrepared()) {
             initializeLog(state.layout());
+        } else if (new RestoredMap(config).hasProposal() && hasServed(state)) {
+            // The backup lacks what this node has acknowledged since, and a replica without a log counts as lost.
+            LOGGER.warn(
+                    "node {} was restored into cluster {}, in which it has already served; its disk counts as lost",
+                    config.nodeId(),
+                    state.layout().getClusterId());
+            Directories.deleteRecursively(directory.getLogDirectory());
+            syncDirectory();
         }
         MetadataSnapshot snapshot = new MetadataSnapshot(RecoveryPoint.EMPTY, state);
         new MetadataFile(directory.getMetadataFile()).writeSnapshot(snapshot);
@@ -57,6 +70,13 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
         Files.deleteIfExists(getFounderFile());
         new RestoredMap(config).deleteProposal();
         syncDirectory();
+    }
+
+    /** A restored group starts only after all its nodes have, so one that has served shows that this node has run. */
+    private boolean hasServed(MetadataState state) {
+        return !Set.copyOf(state.serviceHistory().unservedPartitions()).containsAll(config.getPartitions())
+                || (state.version() > 1
+                        && config.layout().hasReplica(ClusterLayout.METADATA_PARTITION, config.nodeId()));
     }
 
     private void initializeLog(ClusterLayout layout) throws IOException {

@@ -3,10 +3,12 @@ package com.nivaro.velocity.server.metadata;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -42,16 +44,28 @@ final class CommandQueue {
             next = base;
         }
 
-        void computeNextState(Observations observations, Supplier<SchemaCommands> schemas) {
+        void computeNextState(LossRecovery recovery, Supplier<SchemaCommands> schemas) {
+            Observations observations = recovery.observations();
+            List<Integer> awaitedNodeIds = recovery.listAwaitedNodes(base);
+            if (!awaitedNodeIds.isEmpty()) {
+                refusal = createWaitingError("the metadata of nodes " + awaitedNodeIds);
+                return;
+            }
+            MetadataState recovered = recovery.recoverState(base, schemas);
+            List<Integer> awaitedPartitions = recovery.listAwaitedPartitions(recovered);
             if (submission == null) {
-                next = MoveScheduler.advanceMoves(base, observations);
-                if (observations.isSchemaStepDue(base.layout())) {
+                next = MoveScheduler.advanceMoves(recovered, observations);
+                if (awaitedPartitions.isEmpty() && observations.isSchemaStepDue(base.layout())) {
                     next = schemas.get().advanceRevision(next, observations.listSchemaReports());
                 }
                 return;
             }
+            if (submission.command instanceof MetadataCommand.ApplySchema && !awaitedPartitions.isEmpty()) {
+                refusal = createWaitingError("an owner of partitions " + awaitedPartitions);
+                return;
+            }
             try {
-                next = MetadataCommands.evaluateCommand(base, submission.command, observations, schemas);
+                next = MetadataCommands.evaluateCommand(recovered, submission.command, observations, schemas);
                 int stateBytes = encodeEntry(next).length;
                 if (stateBytes > MAX_STATE_BYTES) {
                     refusal = new VelocityException(
@@ -85,6 +99,10 @@ final class CommandQueue {
         return new VelocityException(ErrorCode.NOT_OWNER, "this node does not lead the metadata group");
     }
 
+    private static VelocityException createWaitingError(String subject) {
+        return new VelocityException(ErrorCode.NO_QUORUM, "after accepted data loss, the command waits for " + subject);
+    }
+
     void addSubmission(Submission submission) {
         if (submissions.size() < MAX_QUEUED_COMMANDS) {
             submissions.add(submission);
@@ -112,11 +130,13 @@ final class CommandQueue {
             submission.result.completeExceptionally(new VelocityException(
                     ErrorCode.NO_QUORUM, "the command expired before the metadata group was ready"));
         } else if (submission != null) {
-            startEvaluation(state, submission);
+            startEvaluation(raft, state, submission);
         } else if (nowNanos >= nextSchedulingNanos) {
             nextSchedulingNanos = nowNanos + SCHEDULING_INTERVAL_NANOS;
-            if (state.countRemainingMoves() > 0 || observations.isSchemaStepDue(state.layout())) {
-                startEvaluation(state, null);
+            if (state.countRemainingMoves() > 0
+                    || observations.isSchemaStepDue(state.layout())
+                    || createRecovery(raft, observations).isStepDue(state)) {
+                startEvaluation(raft, state, null);
             }
         }
     }
@@ -145,12 +165,12 @@ final class CommandQueue {
     }
 
     /** Planning can take longer than the election timeout, so it must not hold up the heartbeats. */
-    private void startEvaluation(MetadataState state, @Nullable Submission submission) {
+    private void startEvaluation(RaftReplica raft, MetadataState state, @Nullable Submission submission) {
         Evaluation started = new Evaluation(state, submission);
-        Observations copy = observations.createCopy();
+        LossRecovery recovery = createRecovery(raft, observations.createCopy());
         evaluation = started;
         host.runInBackground(
-                () -> started.computeNextState(copy, host::getSchemaCommands), () -> started.isFinished = true);
+                () -> started.computeNextState(recovery, host::getSchemaCommands), () -> started.isFinished = true);
     }
 
     private void finishEvaluation(RaftReplica raft, MetadataState state, Evaluation finished) {
@@ -167,6 +187,10 @@ final class CommandQueue {
             raft.propose(encodeEntry(finished.next));
             proposal = result;
         }
+    }
+
+    private static LossRecovery createRecovery(RaftReplica raft, Observations observations) {
+        return new LossRecovery(raft.getEpoch() / Timelines.EPOCHS_PER_TIMELINE, observations);
     }
 
     private static byte[] encodeEntry(MetadataState state) {

@@ -2,12 +2,14 @@ package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The links and files of a {@link MetadataService}. No method blocks, and callbacks run later on the same thread. */
 public interface MetadataHost {
@@ -34,6 +36,10 @@ public interface MetadataHost {
     void deleteLog(Runnable callback);
 
     List<ReplicaReport> getReplicaReports();
+
+    /** Returns a compiled revision that a shard has and the node's state lacks. It covers the earlier replica reports. */
+    @Nullable
+    SchemaSource findNewerSchema();
 
     DiskReport getDiskReport();
 

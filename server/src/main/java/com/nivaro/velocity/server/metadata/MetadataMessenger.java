@@ -11,7 +11,7 @@ final class MetadataMessenger {
     enum MessageType {
         /** Between the group's replicas; the body belongs to the replication layer. */
         REPLICATION(1),
-        /** The version of the sender's state, and a {@link NodeReport}. */
+        /** A {@link NodeReport}. */
         REPORT(2),
         /** A committed state, for a node that may have an older one. */
         STATE(3),

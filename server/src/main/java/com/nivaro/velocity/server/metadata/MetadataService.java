@@ -64,7 +64,7 @@ public final class MetadataService {
     public void receiveFrame(int fromNodeId, ByteReader frame, long nowNanos) {
         observations.advanceTime(nowNanos);
         switch (MessageType.read(frame)) {
-            case REPORT -> receiveReport(fromNodeId, frame.readVarLong(), NodeReport.read(frame));
+            case REPORT -> receiveReport(fromNodeId, NodeReport.read(frame));
             case STATE -> adoptState(MetadataState.read(frame));
             case REPLICATION -> {
                 if (replica != null) {
@@ -116,6 +116,7 @@ public final class MetadataService {
         }
         long deadlineNanos = nextReportNanos;
         if (replica != null) {
+            replica.raft.recordReachedEpoch(state.serviceHistory().getReachedEpoch());
             replica.poll(nowNanos);
             commands.proposeNextState(replica.raft, state, nowNanos);
             deadlineNanos = Math.min(deadlineNanos, replica.poll(nowNanos));
@@ -149,19 +150,20 @@ public final class MetadataService {
                 host.getSupportedLevels(),
                 durableSnapshot.state().featureLevels(),
                 host.getDiskReport(),
-                host.getMemoryReport());
+                host.getMemoryReport(),
+                state.version(),
+                host.findNewerSchema());
     }
 
     private void sendReport(int toNodeId, NodeReport report) {
-        messenger.sendMessage(
-                MessageType.REPORT, toNodeId, writer -> report.write(writer.writeVarLong(state.version())));
+        messenger.sendMessage(MessageType.REPORT, toNodeId, report::write);
     }
 
-    private void receiveReport(int fromNodeId, long stateVersion, NodeReport report) {
+    private void receiveReport(int fromNodeId, NodeReport report) {
         observations.addReport(fromNodeId, report);
-        if (stateVersion < state.version()) {
+        if (report.stateVersion() < state.version()) {
             messenger.sendMessage(MessageType.STATE, fromNodeId, state::write);
-        } else if (stateVersion > state.version()) {
+        } else if (report.stateVersion() > state.version()) {
             sendReport(fromNodeId, createReport());
         }
     }

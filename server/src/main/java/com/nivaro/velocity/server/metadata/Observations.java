@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What the nodes have reported: liveness, load, free space and completed moves. It is not replicated. */
@@ -102,11 +103,16 @@ final class Observations {
         return sample == null ? defaultCount : sample.report().shardCount();
     }
 
-    /** Returns the reports of the live replicas that ask for a switch to the pending schema, or for a rebuild. */
-    List<ReplicaReport> listSchemaReports() {
+    Stream<NodeReport> streamLiveReports() {
         return samples.entrySet().stream()
                 .filter(sample -> isLive(sample.getKey()))
-                .flatMap(sample -> sample.getValue().report().replicas().stream())
+                .map(sample -> sample.getValue().report());
+    }
+
+    /** Returns the reports of the live replicas that ask for a switch to the pending schema, or for a rebuild. */
+    List<ReplicaReport> listSchemaReports() {
+        return streamLiveReports()
+                .flatMap(report -> report.replicas().stream())
                 .filter(replica -> replica.schema().canSwitch()
                         || !replica.schema().damagedColumns().isEmpty())
                 .toList();

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.LossCounts;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.SchemaRisk;
@@ -27,7 +28,7 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
 
     /** Returns the state with the next version, or throws {@link VelocityException} with the cause of its refusal. */
     MetadataState addVersion(MetadataState state, MetadataCommand.ApplySchema command) {
-        List<SchemaSource> sources = new ArrayList<>(state.schemas());
+        List<SchemaSource> sources = state.schemas();
         int baseVersion = command.baseVersion();
         if (baseVersion >= 1
                 && baseVersion < sources.size()
@@ -40,25 +41,42 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal("the change is based on schema version=%s, but the cluster has version=%s; run it again"
                     .formatted(baseVersion, sources.size()));
         }
-        Schema next = compileVersion(knownSchema.resolveHistory(sources), command);
-        // Replaces the text that release 0.1.0 stored, so that no node parses it again.
-        sources.set(0, next.getFirstVersion().getSource());
-        sources.add(next.getSource());
-        compactVersions(sources, next.getRollbackVersion());
-        return state.withSchemas(sources);
+        Schema next = compileVersion(resolveLatest(state), command);
+        return storeRevision(state, next);
+    }
+
+    /** Returns the state with {@code compiled}, which a node or a partition has, if the state has lost that revision. */
+    MetadataState recoverRevision(MetadataState state, SchemaSource compiled) {
+        Schema survivor = knownSchema.resolveSuccessor(compiled);
+        return survivor.getRevision() > resolveLatest(state).getRevision() ? storeRevision(state, survivor) : state;
+    }
+
+    /** The successors of the result skip the revisions that the metadata group may have lost. */
+    Schema resolveLatest(MetadataState state) {
+        return knownSchema
+                .resolveHistory(state.schemas())
+                .skipRevisionsBelow(LossCounts.getFirstNumber(state.getLossCount()));
     }
 
     /** Returns the state after the rebuild or the switch that {@code reports} ask for, or else {@code state}. */
     MetadataState advanceRevision(MetadataState state, List<ReplicaReport> reports) {
-        Schema latest = knownSchema.resolveHistory(state.schemas());
+        Schema latest = resolveLatest(state);
         Schema next = latest.advanceRevision(reports, state.layout().getPartitionCount());
-        if (next.getRevision() == latest.getRevision()) {
-            return state;
-        }
+        return next.getRevision() == latest.getRevision() ? state : storeRevision(state, next);
+    }
+
+    /** A version that {@code state} has keeps its text, and one that {@code next} has skipped gets none. */
+    private static MetadataState storeRevision(MetadataState state, Schema next) {
         List<SchemaSource> sources = new ArrayList<>(state.schemas());
-        SchemaSource stored = sources.removeLast();
+        // Replaces the text that release 0.1.0 stored, so that no node parses it again.
+        sources.set(0, next.getFirstVersion().getSource());
+        SchemaSource declared = sources.size() == next.getVersion() ? sources.removeLast() : next.getSource();
+        while (sources.size() < next.getVersion() - 1) {
+            sources.add(COMPACTED);
+        }
         sources.add(new SchemaSource(
-                stored.text(), stored.backfills(), next.getSource().compiled()));
+                declared.text(), declared.backfills(), next.getSource().compiled()));
+        compactVersions(sources, next.getRollbackVersion());
         return state.withSchemas(sources);
     }
 

@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RestoredReplicas;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
@@ -193,6 +194,7 @@ public final class NodeRestore {
                 RecoveryPoint.EMPTY,
                 MetadataState.createInitial(layout, config.schemaText())
                         .withSchemas(settings.schemas())
+                        .withServiceHistory(ServiceHistory.createRestored(layout.getPartitionCount()))
                         .withInitialMembersChecksum(incarnation.hashCode()));
         if (isIdNew) {
             new MetadataFile(directory.getMetadataFile()).writeSnapshot(metadata);

@@ -3,7 +3,9 @@ package com.nivaro.velocity.server.shard;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.LossCounts;
 import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -38,14 +40,17 @@ final class ClientConnections {
 
     private final UnroutedRequests unroutedRequests;
     private ClusterLayout layout;
-    private Schema schema;
+    private volatile Schema schema;
+    private long lossCount;
     private long bufferBytes;
 
     ClientConnections(NetworkContext context) {
         this.context = context;
         layout = context.getLayout();
         schema = context.view().getSchema();
-        unroutedRequests = new UnroutedRequests(context, () -> schema.getVersion());
+        lossCount = Math.max(context.view().getState().getLossCount(), LossCounts.getLossCount(schema.getRevision()));
+        unroutedRequests =
+                new UnroutedRequests(context, () -> createDescriptor().getWireVersion());
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
@@ -64,7 +69,7 @@ final class ClientConnections {
                         config.nodeId(),
                         config.shardCount(),
                         layout,
-                        schema.getDescriptor(),
+                        createDescriptor(),
                         shard.getOwners(),
                         context.security().describeHashings(caller, schema))
                 .write(writer);
@@ -74,6 +79,11 @@ final class ClientConnections {
 
     UnroutedRequests getUnroutedRequests() {
         return unroutedRequests;
+    }
+
+    /** Returns the newest revision that the shard has. Any thread may call it. */
+    Schema getSchema() {
+        return schema;
     }
 
     int getConnectionCount() {
@@ -122,22 +132,36 @@ final class ClientConnections {
         sendToAllClients(FrameType.LAYOUT_CHANGED, writer -> layout.write(writer.writeVarLong(layout.getVersion())));
     }
 
+    /** A request that is on its way may hold ids of a lost schema version, so each client must get a new WELCOME first. */
+    void announceLossCount(long newLossCount) {
+        if (newLossCount > lossCount) {
+            lossCount = newLossCount;
+            List.copyOf(connections).forEach(ClientConnection::closeConnection);
+        }
+    }
+
     /** A new stream brings roles and hash keys, which differ between callers. A switch can redefine an aggregate. */
     void announceSchema(Schema newSchema) {
         if (newSchema.getRevision() <= schema.getRevision()) {
             return;
         }
         schema = newSchema;
+        announceLossCount(LossCounts.getLossCount(schema.getRevision()));
+        SchemaDescriptor descriptor = createDescriptor();
         for (ClientConnection connection : connections) {
             Caller caller = connection.getCaller();
             connection.setAuthorizer(new FrameAuthorizer(context.security(), caller, schema.getDescriptor()));
             ByteWriter writer = connection.beginResponse();
             int prefixOffset = FrameType.SCHEMA_CHANGED.beginFrame(writer);
-            schema.getDescriptor().write(writer.writeVarLong(schema.getVersion()));
+            descriptor.write(writer.writeVarLong(descriptor.getWireVersion()));
             StreamHashing.writeAll(writer, context.security().describeHashings(caller, schema));
-            schema.getDescriptor().writeTrailer(writer);
+            descriptor.writeTrailer(writer);
             writer.endLengthPrefix(prefixOffset);
         }
+    }
+
+    private SchemaDescriptor createDescriptor() {
+        return new SchemaDescriptor(schema.getVersion(), schema.getDescriptor().streams(), lossCount);
     }
 
     private void sendToAllClients(FrameType type, Consumer<ByteWriter> bodyEncoder) {

@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -37,6 +38,7 @@ import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -201,8 +203,8 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
                     context.config().nodeId(),
                     schema.getVersion(),
                     schema.isPending() ? ", which is pending" : "");
-            shards.forEach(shard -> shard.updateSchema(schema));
         }
+        shards.forEach(shard -> shard.updateMetadata(state, schema));
         ClusterLayout layout = context.getLayout();
         if (layout.getVersion() > oldVersion) {
             links.updateNodes(layout);
@@ -227,6 +229,17 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         return shards.stream()
                 .flatMap(shard -> shard.getReplicaReports().stream())
                 .toList();
+    }
+
+    @Override
+    public @Nullable SchemaSource findNewerSchema() {
+        long revision = context.view().getSchema().getRevision();
+        return shards.stream()
+                .map(ShardThread::getNewestSchema)
+                .filter(schema -> schema.getRevision() > revision)
+                .max(Comparator.comparingLong(Schema::getRevision))
+                .map(schema -> schema.getSource().withoutText())
+                .orElse(null);
     }
 
     @Override

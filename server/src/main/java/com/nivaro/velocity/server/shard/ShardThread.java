@@ -10,6 +10,7 @@ import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -140,6 +141,7 @@ public final class ShardThread implements ShardHost {
                 EngineOptions.DEFAULTS);
         shard = new Shard(shardConfig, this, partitions);
         shard.updateSchema(context.view().getSchema());
+        shard.recordReachedEpoch(context.view().getState().serviceHistory().getReachedEpoch());
     }
 
     public void startThread() {
@@ -160,8 +162,17 @@ public final class ShardThread implements ShardHost {
         });
     }
 
-    void updateSchema(Schema schema) {
-        executeTask(() -> getShard().updateSchema(schema));
+    /** Passes on a durable {@code state}, whose latest revision is {@code schema}. */
+    void updateMetadata(MetadataState state, Schema schema) {
+        executeTask(() -> {
+            getShard().recordReachedEpoch(state.serviceHistory().getReachedEpoch());
+            getShard().updateSchema(schema);
+            clients.announceLossCount(state.getLossCount());
+        });
+    }
+
+    Schema getNewestSchema() {
+        return clients.getSchema();
     }
 
     /** Starts the replica that {@code opener} returns on the shard's thread. */

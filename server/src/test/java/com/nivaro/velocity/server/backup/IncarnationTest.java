@@ -4,10 +4,12 @@ import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -95,6 +97,64 @@ final class IncarnationTest {
     }
 
     @Test
+    void countsAReplicaSetAsLostIfItIsRestoredAgainWhileItsIncarnationRuns() throws Exception {
+        Path backups = directory.resolve("backups");
+        try (var source = new InProcessCluster(Files.createDirectory(directory.resolve("source")), "")) {
+            source.startAllNodes();
+            try (VelocityClient client = source.connectClient()) {
+                refundCharges(client, 0, 20);
+                new BackupRun(client, backups, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup();
+            }
+        }
+        UUID configuredId = new StoredBackups(backups).openBackup(null).createClusterId();
+        try (var cluster =
+                new InProcessCluster(Files.createDirectory(directory.resolve("restored")), "", configuredId)) {
+            cluster.disableFounding();
+            List<Integer> nodeIds = cluster.configureSixNodes();
+            restoreNodes(cluster, backups, nodeIds);
+            startNodes(cluster, nodeIds);
+            try (VelocityClient client = cluster.connectClient()) {
+                FeedConsumer consumer = new FeedConsumer();
+                client.acceptRestore();
+                refundCharges(client, 20, 60);
+                consumer.assertNextOutcomes(client, 0, 60);
+                List<Integer> restoredIds = nodeIds.stream()
+                        .filter(nodeId -> !client.getLayout().hasReplica(ClusterLayout.METADATA_PARTITION, nodeId))
+                        .toList();
+                InProcessCluster.waitUntil(
+                        "every partition is known to have served",
+                        () -> client.getMetadata()
+                                .serviceHistory()
+                                .unservedPartitions()
+                                .isEmpty());
+                for (int nodeId : restoredIds) {
+                    cluster.stopNode(nodeId);
+                    cluster.deleteData(nodeId, "");
+                }
+                restoreNodes(cluster, backups, restoredIds);
+                startNodes(cluster, restoredIds);
+
+                InProcessCluster.waitUntil(
+                        "the replica set waits for an operator",
+                        () -> client.getStatus().partitions().stream()
+                                .flatMap(partition -> partition.replicas().stream())
+                                .anyMatch(replica -> replica.problem().contains("acknowledged writes may be lost")));
+                InProcessCluster.waitUntil(
+                        "the client has reconnected",
+                        () -> client.getStatus().nodes().stream().allMatch(ClusterStatus.Node::reachable));
+                restoredIds.forEach(client::acceptDataLoss);
+                client.acceptRestore();
+                refundCharges(client, 100, 160);
+                consumer.assertNextOutcomes(client, 100, 160);
+                for (int number = 0; number < 20; number++) {
+                    assertThat(client.findOutcome(STREAM, "refund", "refund-" + number))
+                            .isPresent();
+                }
+            }
+        }
+    }
+
+    @Test
     void continuesTheFeedWhereAnAcceptedDataLossHasForkedIt() throws Exception {
         FeedConsumer consumer = new FeedConsumer();
         try (var cluster = new InProcessCluster(directory, "")) {
@@ -114,12 +174,7 @@ final class IncarnationTest {
                     cluster.deleteData(nodeId, "");
                     cluster.startNode(nodeId);
                 }
-                InProcessCluster.waitUntil("the loss is accepted", () -> {
-                    InProcessCluster.NODE_IDS.forEach(nodeId -> client.acceptDataLossAsync(nodeId)
-                            .exceptionally(_ -> null)
-                            .join());
-                    return client.getStatus().isHealthy();
-                });
+                cluster.acceptDataLoss(client);
                 consumer.assertNextOutcomes(client, 0, 0);
                 refundCharges(client, 100, 160);
                 client.checkpoint();

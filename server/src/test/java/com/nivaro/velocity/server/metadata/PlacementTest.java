@@ -323,7 +323,9 @@ class PlacementTest {
                                 FeatureRange.CURRENT_BUILD,
                                 FeatureLevels.FIRST,
                                 measureDisk(node.id()),
-                                measureMemory(node.id())));
+                                measureMemory(node.id()),
+                                state.version(),
+                                null));
             }
         }
     }

@@ -132,6 +132,6 @@ class SchemaHistoryTest {
     }
 
     private static ReplicaReport reportReady(int partition, long revision) {
-        return new ReplicaReport(partition, 0, 0, new SchemaReadiness(revision, true, List.of()));
+        return new ReplicaReport(partition, 0, 0, new SchemaReadiness(revision, true, List.of()), 0);
     }
 }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.metadata;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A metadata service on a disk in memory. Writes become durable at the next step, and a crash loses the others. The
@@ -128,6 +130,11 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
         return layout.getPartitions(id, 0, 1).stream()
                 .map(partition -> new ReplicaReport(partition, layout.getTargetVersion(partition), 0))
                 .toList();
+    }
+
+    @Override
+    public @Nullable SchemaSource findNewerSchema() {
+        return null;
     }
 
     @Override

@@ -36,7 +36,14 @@ public final class PlacementDriver {
         observations.addReport(
                 nodeId,
                 new NodeReport(
-                        1, reports, FeatureRange.CURRENT_BUILD, FeatureLevels.FIRST, disk, MemoryReport.UNLIMITED));
+                        1,
+                        reports,
+                        FeatureRange.CURRENT_BUILD,
+                        FeatureLevels.FIRST,
+                        disk,
+                        MemoryReport.UNLIMITED,
+                        state.version(),
+                        null));
     }
 
     public void advanceMoves(long nowNanos) {

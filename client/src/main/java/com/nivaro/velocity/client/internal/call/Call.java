@@ -20,7 +20,7 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
     public <T> Request<T> submitWrite(FrameType type, int partition, ByteWriter body, Request.Decoder<T> decoder) {
         return cluster.hasClearValue(type, body)
                 ? submitUnrouted(type, partition, body, NodeAddress.NO_NODE, decoder)
-                : submitter.submit(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
+                : submitEncoded(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
     }
 
     /** Binds the idempotency key of the decision in {@code body}, and then sends it to the partition of its primary key. */
@@ -77,7 +77,7 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
                     ErrorCode.INVALID_INPUT,
                     "pinnedNodeId=%s holds no replica of partition %s".formatted(request.pinnedNodeId, partition));
         }
-        return submitter.submit(request);
+        return submitEncoded(request);
     }
 
     /** Sends a request with an empty body to the shard of {@code partition}, or to {@code shardIndex} if it is set. */
@@ -110,6 +110,11 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
                 });
         request.affinity = affinity;
         request.pinnedNodeId = pinnedNodeId;
+        return submitEncoded(request);
+    }
+
+    private <T> Request<T> submitEncoded(Request<T> request) {
+        request.encoder = cluster;
         return submitter.submit(request);
     }
 

@@ -39,19 +39,35 @@ public final class ClusterMetadata {
     private final @Nullable AtomicLongArray writtenOffsets;
 
     public ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, boolean readYourWrites) {
+        this(layout, schema, readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null);
+    }
+
+    private ClusterMetadata(ClusterLayout layout, SchemaDescriptor schema, @Nullable AtomicLongArray writtenOffsets) {
         this.layout = layout;
         this.schema = schema;
         encodingSchema = schema;
-        writtenOffsets = readYourWrites ? new AtomicLongArray(layout.getPartitionCount()) : null;
+        this.writtenOffsets = writtenOffsets;
         updateStreams(schema);
     }
 
-    /** Adopts {@code newSchema} if it is newer. Called on the I/O thread. */
-    public void updateSchema(SchemaDescriptor newSchema) {
-        if (newSchema.version() > schema.version()) {
+    /**
+     * Adopts what a compatible node says about the schema and its hashes. Called on the I/O thread.
+     *
+     * @return this object, or one that replaces it because accepted data loss has taken ids that this one encodes
+     */
+    public ClusterMetadata updateSchema(SchemaDescriptor newSchema, List<StreamHashing> hashings) {
+        boolean isNewer = newSchema.getWireVersion() > schema.getWireVersion();
+        if (isNewer && !newSchema.keepsIdsOf(schema)) {
+            return new ClusterMetadata(layout, newSchema, writtenOffsets).updateSchema(newSchema, hashings);
+        }
+        // The aggregates that are hashes can change within a version.
+        boolean isLatest = newSchema.getWireVersion() >= schema.getWireVersion();
+        hashings.forEach(hashing -> getHasher(hashing.stream()).updateHashing(hashing, isLatest));
+        if (isNewer) {
             updateStreams(newSchema);
             schema = newSchema;
         }
+        return this;
     }
 
     private void updateStreams(SchemaDescriptor newSchema) {
@@ -91,10 +107,11 @@ public final class ClusterMetadata {
         return stream;
     }
 
-    /** Adopts what a compatible node with {@code schemaVersion} says about hashes. Call it before {@link #updateSchema}. */
-    public void updateHashings(List<StreamHashing> hashings, long schemaVersion) {
-        hashings.forEach(
-                hashing -> getHasher(hashing.stream()).updateHashing(hashing, schemaVersion >= schema.version()));
+    /** Returns whether {@code other} is newer, or else gives none of its ids another meaning than they have here. */
+    public boolean isCompatible(SchemaDescriptor other) {
+        return other.getWireVersion() == schema.getWireVersion()
+                ? other.hasSameEncoding(schema)
+                : other.getWireVersion() > schema.getWireVersion() || schema.keepsIdsOf(other);
     }
 
     public ValueHasher getHasher(String streamName) {
@@ -144,9 +161,7 @@ public final class ClusterMetadata {
                     "found node %s of cluster %s, expected node %s of cluster %s"
                             .formatted(welcome.nodeId(), other.getClusterId(), expectedNodeId, getClusterId()));
         }
-        if (other.getPartitionCount() != layout.getPartitionCount()
-                || (welcome.schema().version() == schema.version()
-                        && !welcome.schema().hasSameEncoding(schema))) {
+        if (other.getPartitionCount() != layout.getPartitionCount() || !isCompatible(welcome.schema())) {
             throw new VelocityException(
                     ErrorCode.INCOMPATIBLE,
                     "the schema or layout of node %s differs from the one that this client started with"

@@ -295,7 +295,7 @@ public final class Connection {
             schemaVersion = listener.receiveSchema(frame);
         } else if (!ready && type == FrameType.WELCOME) {
             Welcome welcome = Welcome.read(frame);
-            schemaVersion = welcome.schema().version();
+            schemaVersion = welcome.schema().getWireVersion();
             if (listener.acceptWelcome(this, welcome) && !closed) {
                 ready = true;
                 failureCount = 0;

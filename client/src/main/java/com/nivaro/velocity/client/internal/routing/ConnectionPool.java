@@ -144,24 +144,26 @@ public final class ConnectionPool implements ConnectionListener {
         }
     }
 
-    /** Adopts the schema if it is newer, and returns its version. */
+    /** Adopts the schema if it is newer, and returns its wire version. */
     @Override
     public long receiveSchema(ByteReader frame) {
         ClusterMetadata cluster = Objects.requireNonNull(metadata);
         long version = frame.readVarLong();
-        // The aggregates that are hashes can change within a version.
-        if (version >= cluster.getSchema().version()) {
-            SchemaDescriptor schema = SchemaDescriptor.read(frame);
-            cluster.updateHashings(StreamHashing.readAll(frame), version);
-            cluster.updateSchema(schema.readTrailer(frame));
+        SchemaDescriptor schema = SchemaDescriptor.read(frame);
+        List<StreamHashing> hashings = StreamHashing.readAll(frame);
+        if (!cluster.isCompatible(schema)) {
+            throw new VelocityException(
+                    ErrorCode.INCOMPATIBLE,
+                    "schema version=%s differs from the one that this client has".formatted(schema.version()));
         }
+        metadata = cluster.updateSchema(schema.readTrailer(frame), hashings);
         return version;
     }
 
     /** Returns whether the shard of {@code connection} has yet to learn the schema with which requests are encoded. */
     boolean hasOlderSchema(Connection connection) {
         return connection.getSchemaVersion()
-                < Objects.requireNonNull(metadata).getSchema().version();
+                < Objects.requireNonNull(metadata).getSchema().getWireVersion();
     }
 
     @Override
@@ -217,8 +219,8 @@ public final class ConnectionPool implements ConnectionListener {
             return false;
         }
         cluster.requireCompatible(welcome, node.id());
-        cluster.updateHashings(welcome.hashings(), welcome.schema().version());
-        cluster.updateSchema(welcome.schema());
+        cluster = cluster.updateSchema(welcome.schema(), welcome.hashings());
+        metadata = cluster;
         if (welcome.shardCount() != getConnections(node.id()).size()) {
             reconnectNode(
                     cluster.getLayout(),
@@ -285,8 +287,8 @@ public final class ConnectionPool implements ConnectionListener {
 
     private void connectCluster(Connection seedConnection, Welcome welcome) {
         ClusterLayout layout = welcome.layout();
-        ClusterMetadata cluster = new ClusterMetadata(layout, welcome.schema(), options.readYourWrites());
-        cluster.updateHashings(welcome.hashings(), welcome.schema().version());
+        ClusterMetadata cluster = new ClusterMetadata(layout, welcome.schema(), options.readYourWrites())
+                .updateSchema(welcome.schema(), welcome.hashings());
         List<String> zones = layout.getZones();
         String zone = options.zone();
         if (zone == null || !zones.contains(zone)) {

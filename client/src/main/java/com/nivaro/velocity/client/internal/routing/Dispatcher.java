@@ -173,6 +173,12 @@ public final class Dispatcher {
             completeRequest(request, Request.NONE, new ByteReader());
         } else if (pool.getClientRefusal() != null) {
             failRequest(request, pool.getClientRefusal());
+        } else if (request.encoder != null && request.encoder != pool.getMetadata()) {
+            failRequest(
+                    request,
+                    new VelocityException(
+                            ErrorCode.NO_QUORUM,
+                            "accepted data loss has taken the schema version with which the request was encoded"));
         } else if (nowNanos >= request.deadlineNanos) {
             failRequest(request, describeTimeout(request));
         } else if (nowNanos >= request.nodeDeadlineNanos || request.kind == Request.Kind.DISCOVERY) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client.internal.routing;
 
+import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -45,6 +46,9 @@ public final class Request<T> extends ClientFuture<T> {
     final ByteWriter body;
     public final long deadlineNanos;
     public final Decoder<T> decoder;
+    /** What has encoded {@code body}, or null if that does not depend on the schema. */
+    public @Nullable ClusterMetadata encoder;
+
     public int pinnedNodeId = NodeAddress.NO_NODE;
 
     /** The shard of an operator request that has no partition. */

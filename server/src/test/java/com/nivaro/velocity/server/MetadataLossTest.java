@@ -1,0 +1,165 @@
+package com.nivaro.velocity.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.Timelines;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Accepted data loss that takes entries of the metadata group, or the disks that knew a partition's timeline. */
+@Tag("extended")
+final class MetadataLossTest {
+    private static final String STREAM = "transactions";
+    private static final String COUNT = "        count_5m: {function: count, window: 5m}\n";
+
+    @TempDir
+    Path directory;
+
+    private InProcessCluster cluster;
+    private VelocityClient client;
+    private String firstText;
+
+    @BeforeEach
+    void startCluster() throws IOException {
+        cluster = new InProcessCluster(directory, "");
+        cluster.startAllNodes();
+        client = cluster.connectClient();
+        firstText = Files.readString(directory.resolve("schema.yaml"));
+    }
+
+    @AfterEach
+    void stopCluster() throws IOException {
+        client.close();
+        cluster.close();
+    }
+
+    @Test
+    void givesARunningClientTheNamesOfTheVersionThatReplacesALostOne() throws IOException {
+        cluster.stopNode(3);
+        Schema lost = applySchema(1, addMaximum(firstText, "fee"));
+        client.append(STREAM, createCharge("lost").with("fee", 1));
+        cluster.stopAllNodes();
+        cluster.startNode(3);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.deleteData(nodeId, "");
+            cluster.startNode(nodeId);
+        }
+        cluster.acceptDataLoss(client);
+        InProcessCluster.waitUntil(
+                "the client has dropped the lost version",
+                () -> client.getSchema().version() == 1);
+
+        Schema replacement = applySchema(1, addMaximum(firstText, "tip"));
+        assertThat(replacement.getVersion()).isEqualTo(2);
+        assertThat(replacement.getRevision()).isGreaterThan(lost.getRevision());
+        cluster.stopAllNodes();
+        cluster.startAllNodes();
+        assertThat(client.append(STREAM, createCharge("new").with("tip", 7))
+                        .aggregates()
+                        .getValues())
+                .containsEntry("max_tip", 7L)
+                .doesNotContainKey("max_fee");
+        assertThatThrownBy(() -> client.append(STREAM, createCharge("old").with("fee", 1)))
+                .hasMessageContaining("fee");
+        assertThat(client.getStatus().schemaVersion()).isEqualTo(2);
+    }
+
+    @Test
+    void recoversAVersionThatOnlyPartitionsHave() throws IOException {
+        Path metadataFile = directory.resolve("data-3/metadata");
+        byte[] oldMetadata = Files.readAllBytes(metadataFile);
+        applySchema(1, addMaximum(firstText, "fee"));
+        String lostText = addMaximum(addMaximum(firstText, "fee"), "tax");
+        applySchema(2, lostText);
+        client.append(STREAM, createCharge("kept").with("fee", 5).with("tax", 6));
+        client.read(STREAM, "card", "card", ReadOptions.DEFAULTS.withPinnedNode(3));
+        client.checkpoint();
+        cluster.stopAllNodes();
+        cluster.deleteData(3, "wal");
+        Files.write(metadataFile, oldMetadata);
+        cluster.startNode(3);
+        for (int nodeId : List.of(1, 2)) {
+            cluster.deleteData(nodeId, "");
+            cluster.startNode(nodeId);
+        }
+        cluster.acceptDataLoss(client);
+
+        assertThatThrownBy(() -> applySchema(1, addMaximum(firstText, "tip")))
+                .hasMessageContaining("the cluster has version=3");
+        assertThatThrownBy(() -> applySchema(3, addMaximum(firstText, "tip")))
+                .hasMessageContaining("field fee cannot be removed");
+        applySchema(3, addMaximum(lostText, "tip"));
+        assertThat(client.append(STREAM, createCharge("new").with("tip", 7))
+                        .aggregates()
+                        .getValues())
+                .containsAllEntriesOf(Map.of("max_fee", 5L, "max_tax", 6L, "max_tip", 7L));
+    }
+
+    @Test
+    void startsAHigherTimelineThanOneThatNoReplicaRemembers() throws IOException {
+        long previousTimeline = 0;
+        for (int lossIndex = 0; lossIndex < 2; lossIndex++) {
+            cluster.stopAllNodes();
+            for (int nodeId : InProcessCluster.NODE_IDS) {
+                cluster.deleteData(nodeId, "wal");
+                cluster.deleteData(nodeId, "state");
+                cluster.startNode(nodeId);
+            }
+            cluster.acceptDataLoss(client);
+            long timeline =
+                    client.append(STREAM, createCharge("charge")).position().epoch() / Timelines.EPOCHS_PER_TIMELINE;
+            assertThat(timeline).isGreaterThan(previousTimeline);
+            previousTimeline = timeline;
+            InProcessCluster.waitUntil(
+                    "the metadata has the timeline",
+                    () -> client.getMetadata().serviceHistory().highestTimeline() >= timeline);
+        }
+    }
+
+    /** Returns once the client and every partition have the version. */
+    private Schema applySchema(int baseVersion, String text) {
+        var command = new MetadataCommand.ApplySchema(baseVersion, "schema", new SchemaSource(text, false), Set.of());
+        Schema schema =
+                Schema.parseHistory(client.submitMetadataCommand(command, false).schemas());
+        InProcessCluster.waitUntil(
+                "every partition has the version",
+                () -> client.getSchemaProgress().stream()
+                        .allMatch(partition -> partition.readiness().revision() >= schema.getRevision()));
+        return schema;
+    }
+
+    private static String addMaximum(String text, String fieldName) {
+        return text.replace(
+                        "    mutable_fields:",
+                        "      %s: {type: int, optional: true}\n    mutable_fields:".formatted(fieldName))
+                .replaceFirst(
+                        Pattern.quote(COUNT),
+                        COUNT
+                                + "        max_%s: {function: max, field: %s, window: 5m}\n"
+                                        .formatted(fieldName, fieldName));
+    }
+
+    private static Event createCharge(String id) {
+        return Event.withId(id)
+                .with("card", "card")
+                .with("merchant", "merchant")
+                .with("amount", 1);
+    }
+}
