@@ -38,7 +38,8 @@ class DecisionPropertyTest {
     private static final List<String> MERCHANTS = List.of("merchant-1", "merchant-2");
 
     /** An entry that is proposed but not applied, with a {@link Charge} or a {@link Request} for each command. */
-    private record Proposal(ByteWriter entry, long time, List<Object> writes, Set<String> latches) {}
+    private record Proposal(
+            ByteWriter entry, long time, List<Object> writes, Set<String> latches, Set<String> exclusiveLatches) {}
 
     private final Deque<Proposal> proposals = new ArrayDeque<>();
     private final List<TestReplica> replicas = new ArrayList<>();
@@ -91,7 +92,8 @@ class DecisionPropertyTest {
 
     private void proposeEntry() {
         now += random.nextInt(3) == 0 ? 0 : random.nextInt(80);
-        Proposal proposal = new Proposal(TestReplica.beginEntry(now), now, new ArrayList<>(), new HashSet<>());
+        Proposal proposal =
+                new Proposal(TestReplica.beginEntry(now), now, new ArrayList<>(), new HashSet<>(), new HashSet<>());
         proposals.add(proposal);
         TestReplica owner = replicas.getFirst();
         for (int count = random.nextInt(8); count > 0; count--) {
@@ -99,11 +101,14 @@ class DecisionPropertyTest {
             PreparedWrite prepared = owner.getState()
                     .prepareWrite(write instanceof Charge ? APPEND : DECIDE, new ByteReader(encodeWrite(write)));
             byte[][] keys = prepared.getRecordKeys();
-            List<String> latches = Arrays.stream(keys, 0, keys.length - (prepared.readsKeyState() ? 1 : 0))
-                    .map(HexFormat.of()::formatHex)
-                    .toList();
-            if (proposals.stream().allMatch(other -> Collections.disjoint(other.latches(), latches))) {
+            List<String> latches =
+                    Arrays.stream(keys).map(HexFormat.of()::formatHex).toList();
+            List<String> exclusive = latches.subList(0, keys.length - prepared.getSnapshotCount());
+            if (proposals.stream()
+                    .allMatch(other -> Collections.disjoint(other.latches(), exclusive)
+                            && Collections.disjoint(other.exclusiveLatches(), latches))) {
                 proposal.latches().addAll(latches);
+                proposal.exclusiveLatches().addAll(exclusive);
                 proposal.writes().add(write);
                 sentWrites.add(write);
                 owner.writeCommand(prepared, now, proposal.entry());

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.agrona.collections.LongArrayList;
 
 /**
  * Collects an owner's commands into log entries and stamps them with log time. An entry is proposed as soon as the
@@ -33,7 +34,8 @@ public final class EntryProposer implements CommandLog {
     private final PartitionState state;
     private final ByteWriter openEntry = new ByteWriter();
     private final ArrayDeque<ProposedEntry> proposedEntries = new ArrayDeque<>();
-    private List<PendingWrite> openWrites = new ArrayList<>();
+    private final List<PendingWrite> openWrites = new ArrayList<>();
+    private final LongArrayList openLatches = new LongArrayList();
     private int openCommandCount;
     private long lastProposalNanos;
     private long logTime;
@@ -134,14 +136,20 @@ public final class EntryProposer implements CommandLog {
         LittleEndian.putLong(openEntry.getArray(), RaftReplica.PAYLOAD_HEADER_BYTES, logTime);
         long index = raft.propose(openEntry.toByteArray());
         EntryAnswers answers = new EntryAnswers(openCommandCount);
+        int weight = 0;
         for (PendingWrite write : openWrites) {
+            weight += write.weight;
+            for (long latch : write.latches) {
+                openLatches.addLong(latch);
+            }
             if (!write.request.session().tryDelegateAnswer(write.request.id(), index, write.commandIndex)) {
                 answers.setRequest(write.commandIndex, write.request);
             }
         }
-        proposedEntries.add(new ProposedEntry(index, openWrites, answers));
+        proposedEntries.add(new ProposedEntry(index, openLatches.toLongArray(), weight, answers));
         openCommandCount = 0;
-        openWrites = new ArrayList<>(openWrites.size());
+        openWrites.clear();
+        openLatches.clear();
         openEntry.truncate(HEADER_BYTES);
         lastProposalNanos = nowNanos;
     }

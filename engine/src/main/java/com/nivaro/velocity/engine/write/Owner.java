@@ -37,7 +37,6 @@ public final class Owner {
     private final SchemaUpdater schemaUpdater;
     private final Backfiller backfiller;
     private final Consumer<PendingWrite> writeQueue = this::addWrite;
-    private final Consumer<PendingWrite> writeCompletion = this::completeWrite;
     private int pendingWeight;
     private long nextDigestNanos;
     private long digestOffset;
@@ -57,7 +56,7 @@ public final class Owner {
         this.state = state;
         this.trimmer = trimmer;
         lookups = new RecordLookups(state, storage);
-        latches = new RecordLatches(lookups::addWrite);
+        latches = new RecordLatches(context.random().nextLong(), lookups::addWrite);
         proposer = new EntryProposer(raft, context.clock(), state, nowNanos);
         deltaReceiver = new DeltaReceiver(context.getLayout().getPartitionCount(), rounds, state, proposer);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
@@ -74,7 +73,7 @@ public final class Owner {
 
     void addWrite(PendingWrite write) {
         pendingWeight += write.weight;
-        latches.acquire(write);
+        latches.acquireLatches(write);
     }
 
     /** Returns whether new writes must wait. */
@@ -132,7 +131,7 @@ public final class Owner {
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
         ProposedEntry entry = proposer.removeProposedEntry(index);
         state.applyEntry(epoch, payload, offset, entry.answers());
-        entry.writes().forEach(writeCompletion);
+        completeWrites(entry.latches(), entry.weight());
     }
 
     /** Answers every pending write, because ownership has ended. Only the proposed ones can still take effect. */
@@ -149,22 +148,26 @@ public final class Owner {
         long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
             if (nowNanos > write.request.deadlineNanos()) {
-                write.request.refuse(ErrorCode.OVERLOADED, "the request timed out before it was logged");
-                completeWrite(write);
+                refuseWrite(write, ErrorCode.OVERLOADED, "the request timed out before it was logged");
             } else if (write.hasFailedLookup) {
-                write.request.refuse(ErrorCode.OVERLOADED, "the owner cannot read its stored records");
-                completeWrite(write);
+                refuseWrite(write, ErrorCode.OVERLOADED, "the owner cannot read its stored records");
             } else if (timeProblem != null && write.prepared.getRequiredTime() > supportedTime) {
-                write.request.refuse(ErrorCode.NO_QUORUM, timeProblem);
-                completeWrite(write);
+                refuseWrite(write, ErrorCode.NO_QUORUM, timeProblem);
             } else {
                 proposer.addWrite(write, nowNanos);
             }
         }
     }
 
-    private void completeWrite(PendingWrite write) {
-        pendingWeight -= write.weight;
-        latches.release(write);
+    private void refuseWrite(PendingWrite write, ErrorCode code, String message) {
+        write.request.refuse(code, message);
+        completeWrites(write.latches, write.weight);
+    }
+
+    private void completeWrites(long[] heldLatches, int weight) {
+        pendingWeight -= weight;
+        for (long latch : heldLatches) {
+            latches.releaseLatch(latch);
+        }
     }
 }

@@ -4,13 +4,19 @@ import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import org.jspecify.annotations.Nullable;
 
-/** A write from its arrival at the owner until its command is applied. */
+/** A write from its arrival at the owner until its command is proposed. */
 public final class PendingWrite {
     private static final int BYTES_PER_WEIGHT = 1024;
 
     public final Request request;
     final PreparedWrite prepared;
-    final RecordKey[] keys;
+    final byte[][] keys;
+
+    /** By key; see {@link RecordLatches}. */
+    final long[] latches;
+
+    /** See {@link PreparedWrite#getSnapshotCount}. */
+    final int snapshotCount;
 
     /** What it counts against {@code EngineOptions#maxPendingRequests}. */
     final int weight;
@@ -24,6 +30,9 @@ public final class PendingWrite {
     /** The index of its command within the log entry. */
     int commandIndex;
 
+    /** The number of completed checkpoints when its lookup began. */
+    long checkpointCount;
+
     /** Whether the storage has failed to read a record, so that {@link #stored} is incomplete. */
     boolean hasFailedLookup;
 
@@ -32,11 +41,9 @@ public final class PendingWrite {
         this.expectsRecord = expectsRecord;
         this.request = request;
         this.prepared = prepared;
-        byte[][] recordKeys = prepared.getRecordKeys();
-        keys = new RecordKey[recordKeys.length];
-        for (int index = 0; index < keys.length; index++) {
-            keys[index] = new RecordKey(recordKeys[index]);
-        }
+        keys = prepared.getRecordKeys();
+        latches = new long[keys.length];
+        snapshotCount = prepared.getSnapshotCount();
         stored = new byte[keys.length][];
     }
 

@@ -1,11 +1,11 @@
 package com.nivaro.velocity.engine.write;
 
-import java.util.List;
-
 /**
- * A log entry that the owner has not applied yet.
+ * A log entry that the owner has not applied yet. It refers to no {@link PendingWrite}, because reading one after the
+ * commit would miss the cache.
  *
- * @param writes the writes behind its commands
+ * @param latches those of the writes behind its commands
+ * @param weight the sum of their weights
  * @param answers the requests among them that no follower answers
  */
-record ProposedEntry(long index, List<PendingWrite> writes, EntryAnswers answers) {}
+record ProposedEntry(long index, long[] latches, int weight, EntryAnswers answers) {}

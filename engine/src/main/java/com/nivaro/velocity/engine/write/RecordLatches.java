@@ -1,67 +1,99 @@
 package com.nivaro.velocity.engine.write;
 
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.Consumer;
+import org.agrona.collections.Long2LongHashMap;
+import org.agrona.collections.Long2ObjectHashMap;
 
 /**
- * Gives one write at a time the records that it depends on, from its lookup until its command is applied. The values
- * that the owner logs with a command are therefore still current when any replica applies it.
+ * Protects the records that a write depends on, from its lookup until its command is applied. A write has a record
+ * alone, or shares it with others that log it as a {@linkplain
+ * com.nivaro.velocity.processor.request.PreparedWrite#getSnapshotCount snapshot}.
+ *
+ * <p>A <em>latch</em> is the keyed hash of a record's key, with {@link #SHARED} in its lowest bit. Releasing it thus
+ * reads no key and no write, which have left the cache by then. A collision only makes a write wait.
  */
 final class RecordLatches {
-    /** Marks a latch with no waiting writes, which nearly all are. Never modified. */
-    private final ArrayDeque<PendingWrite> uncontended = new ArrayDeque<>(0);
+    private static final long SHARED = 1;
+    private static final long EXCLUSIVE_WEIGHT = 1L << 32;
 
-    private final Map<RecordKey, ArrayDeque<PendingWrite>> waitersByKey = new HashMap<>();
+    private final Hasher64 hasher;
+
+    /** The number of shared holders, plus {@link #EXCLUSIVE_WEIGHT} for an exclusive one. */
+    private final Long2LongHashMap weightByHash = new Long2LongHashMap(0);
+
+    private final Long2ObjectHashMap<ArrayDeque<PendingWrite>> waitersByHash = new Long2ObjectHashMap<>();
     private final Consumer<PendingWrite> acquireListener;
 
-    RecordLatches(Consumer<PendingWrite> acquireListener) {
+    RecordLatches(long hashSeed, Consumer<PendingWrite> acquireListener) {
+        hasher = Hashing.polymurHash2_0(0, hashSeed);
         this.acquireListener = acquireListener;
     }
 
     /** Takes all latches of {@code write} at once, now or when they are free, and then calls the listener. */
-    @SuppressWarnings("ReferenceEquality")
-    void acquire(PendingWrite write) {
-        int latchCount = getLatchCount(write);
-        for (int index = 0; index < latchCount; index++) {
-            ArrayDeque<PendingWrite> waiters = waitersByKey.putIfAbsent(write.keys[index], uncontended);
-            if (waiters != null) {
-                if (waiters == uncontended) {
-                    waiters = new ArrayDeque<>();
-                    waitersByKey.put(write.keys[index], waiters);
-                }
-                waiters.add(write);
-                for (int takenIndex = 0; takenIndex < index; takenIndex++) {
-                    waitersByKey.remove(write.keys[takenIndex]);
-                }
+    void acquireLatches(PendingWrite write) {
+        int exclusiveCount = write.keys.length - write.snapshotCount;
+        for (int index = 0; index < write.keys.length; index++) {
+            write.latches[index] =
+                    hasher.hashBytesToLong(write.keys[index]) << 1 | (index < exclusiveCount ? 0 : SHARED);
+        }
+        acquireOrWait(write);
+    }
+
+    void releaseLatch(long latch) {
+        long hash = latch >>> 1;
+        long remainingWeight = weightByHash.remove(hash) - getWeight(latch);
+        if (remainingWeight > 0) {
+            weightByHash.put(hash, remainingWeight);
+        } else if (!waitersByHash.isEmpty()) {
+            resumeWaiters(hash);
+        }
+    }
+
+    void forEachWaiter(Consumer<PendingWrite> action) {
+        waitersByHash.values().forEach(waiters -> waiters.forEach(action));
+    }
+
+    private void acquireOrWait(PendingWrite write) {
+        for (long latch : write.latches) {
+            if (!isAvailable(latch)) {
+                waitersByHash
+                        .computeIfAbsent(latch >>> 1, (long _) -> new ArrayDeque<>())
+                        .add(write);
                 return;
+            }
+        }
+        for (long latch : write.latches) {
+            long previousWeight = weightByHash.put(latch >>> 1, getWeight(latch));
+            if (previousWeight > 0) {
+                weightByHash.put(latch >>> 1, previousWeight + getWeight(latch));
             }
         }
         acquireListener.accept(write);
     }
 
-    void release(PendingWrite write) {
-        int latchCount = getLatchCount(write);
-        for (int index = 0; index < latchCount; index++) {
-            RecordKey key = write.keys[index];
-            ArrayDeque<PendingWrite> waiters = Objects.requireNonNull(waitersByKey.remove(key));
-            while (!waiters.isEmpty()) {
-                acquire(waiters.remove());
-                if (waitersByKey.replace(key, waiters) != null) {
-                    break;
-                }
+    /** A shared latch is not joined ahead of a waiting write, which could otherwise wait for ever. */
+    private boolean isAvailable(long latch) {
+        long weight = weightByHash.get(latch >>> 1);
+        return weight == 0
+                || ((latch & SHARED) != 0 && weight < EXCLUSIVE_WEIGHT && !waitersByHash.containsKey(latch >>> 1));
+    }
+
+    private void resumeWaiters(long hash) {
+        ArrayDeque<PendingWrite> waiters = waitersByHash.remove(hash);
+        while (waiters != null && !waiters.isEmpty()) {
+            acquireOrWait(waiters.getFirst());
+            if (waitersByHash.containsKey(hash)) {
+                waitersByHash.put(hash, waiters);
+                return;
             }
+            waiters.removeFirst();
         }
     }
 
-    void forEachWaiter(Consumer<PendingWrite> action) {
-        waitersByKey.values().forEach(waiters -> waiters.forEach(action));
-    }
-
-    /** Key state needs no latch, so that decisions on one key share commits. */
-    private static int getLatchCount(PendingWrite write) {
-        return write.prepared.readsKeyState() ? write.keys.length - 1 : write.keys.length;
+    private static long getWeight(long latch) {
+        return (latch & SHARED) != 0 ? 1 : EXCLUSIVE_WEIGHT;
     }
 }

@@ -5,11 +5,9 @@ import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.processor.PartitionState;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -31,9 +29,6 @@ final class RecordLookups {
     private final List<PendingWrite> latchedWrites = new ArrayList<>();
 
     private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
-
-    /** For each write that reads key state, the number of completed checkpoints when its lookup began. */
-    private final Map<PendingWrite, Long> checkpointCountByWrite = new HashMap<>();
 
     private List<PendingWrite> queuedWrites = new ArrayList<>();
     private int runningBatchCount;
@@ -74,7 +69,7 @@ final class RecordLookups {
             lookUpLatchedWrites();
         }
         PendingWrite write = completed.poll();
-        while (write != null && write.prepared.readsKeyState() && !tryRefreshKeyState(write)) {
+        while (write != null && write.snapshotCount > 0 && !tryRefreshSnapshots(write)) {
             lookUpInMemory(List.of(write));
             write = completed.poll();
         }
@@ -105,9 +100,7 @@ final class RecordLookups {
     private void lookUpInMemory(List<PendingWrite> writes) {
         List<byte[]> keys = new ArrayList<>(writes.size());
         for (PendingWrite write : writes) {
-            for (RecordKey key : write.keys) {
-                keys.add(key.bytes);
-            }
+            Collections.addAll(keys, write.keys);
         }
         state.prefetchRecentRecords(keys);
         boolean[] filterMatches = storage.queryRecordFilter(keys);
@@ -115,7 +108,7 @@ final class RecordLookups {
         for (PendingWrite write : writes) {
             boolean needsStorage = false;
             for (int index = 0; index < write.keys.length; index++, keyIndex++) {
-                write.stored[index] = state.findRecentRecord(write.keys[index].bytes);
+                write.stored[index] = state.findRecentRecord(write.keys[index]);
                 needsStorage |= write.stored[index] == null && filterMatches[keyIndex];
             }
             continueLookup(write, needsStorage);
@@ -123,9 +116,7 @@ final class RecordLookups {
     }
 
     private void continueLookup(PendingWrite write, boolean needsStorage) {
-        if (write.prepared.readsKeyState()) {
-            checkpointCountByWrite.put(write, state.getCompletedCheckpointCount());
-        }
+        write.checkpointCount = state.getCompletedCheckpointCount();
         if (!needsStorage) {
             completed.add(write);
         } else if (write.expectsRecord) {
@@ -137,17 +128,19 @@ final class RecordLookups {
     }
 
     /**
-     * Key state has no latch, so it may have changed since the lookup. The change is then in a generation, unless a
+     * A record with a shared latch may have changed since the lookup. The change is then in a generation, unless a
      * checkpoint has completed meanwhile; in that case the lookup must be repeated.
      */
-    private boolean tryRefreshKeyState(PendingWrite write) {
-        long checkpointCount = Objects.requireNonNull(checkpointCountByWrite.remove(write));
-        int stateIndex = write.keys.length - 1;
-        byte[] recent = state.findRecentRecord(write.keys[stateIndex].bytes);
-        if (recent != null) {
-            write.stored[stateIndex] = recent;
+    private boolean tryRefreshSnapshots(PendingWrite write) {
+        for (int index = write.keys.length - write.snapshotCount; index < write.keys.length; index++) {
+            byte[] recent = state.findRecentRecord(write.keys[index]);
+            if (recent != null) {
+                write.stored[index] = recent;
+            } else if (write.checkpointCount != state.getCompletedCheckpointCount()) {
+                return false;
+            }
         }
-        return recent != null || checkpointCount == state.getCompletedCheckpointCount();
+        return true;
     }
 
     private void readRecords(List<PendingWrite> batch, Runnable callback) {
@@ -156,7 +149,7 @@ final class RecordLookups {
             runningWrites.add(write);
             for (int index = 0; index < write.keys.length; index++) {
                 if (write.stored[index] == null) {
-                    keys.add(write.keys[index].bytes);
+                    keys.add(write.keys[index]);
                 }
             }
         }

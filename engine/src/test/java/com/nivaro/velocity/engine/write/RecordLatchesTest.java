@@ -15,44 +15,73 @@ import org.junit.jupiter.api.Test;
 
 class RecordLatchesTest {
     private final List<PendingWrite> holders = new ArrayList<>();
-    private final RecordLatches latches = new RecordLatches(holders::add);
+    private final RecordLatches latches = new RecordLatches(1, holders::add);
 
     @Test
     void grantsOneKeyInArrivalOrder() {
-        List<PendingWrite> writes = List.of(createWrite(1), createWrite(1), createWrite(1));
-        writes.forEach(latches::acquire);
+        List<PendingWrite> writes = List.of(createWrite(0, 1), createWrite(0, 1), createWrite(0, 1));
+        writes.forEach(latches::acquireLatches);
         for (PendingWrite write : writes) {
             assertThat(holders).containsExactly(write);
-            latches.release(holders.removeFirst());
+            releaseLatches(holders.removeFirst());
         }
         assertThat(holders).isEmpty();
     }
 
+    @Test
+    void sharesASnapshotKeyUntilAnExclusiveWriteWaits() {
+        List<PendingWrite> writes = List.of(createWrite(1, 7), createWrite(1, 7), createWrite(0, 7), createWrite(1, 7));
+        writes.forEach(latches::acquireLatches);
+        assertThat(holders).isEqualTo(writes.subList(0, 2));
+        releaseLatches(holders.removeFirst());
+        releaseLatches(holders.removeFirst());
+        assertThat(holders).containsExactly(writes.get(2));
+        releaseLatches(holders.removeFirst());
+        assertThat(holders).containsExactly(writes.get(3));
+    }
+
     @Property(seed = "1", tries = 200)
-    void neverSharesAKeyAndGrantsEveryWrite(@ForAll long seed) {
+    void neverSharesAnExclusiveKeyAndGrantsEveryWrite(@ForAll long seed) {
         holders.clear();
         SplittableRandom random = new SplittableRandom(seed);
         int submittedCount = 0;
         int releasedCount = 0;
         while (submittedCount < 40 || !holders.isEmpty()) {
             if (submittedCount < 40 && (holders.isEmpty() || random.nextInt(3) > 0)) {
-                latches.acquire(createWrite(
+                latches.acquireLatches(createWrite(
+                        random.nextInt(2),
                         random.ints(0, 4).distinct().limit(random.nextInt(1, 3)).toArray()));
                 submittedCount++;
             } else {
-                latches.release(holders.remove(random.nextInt(holders.size())));
+                releaseLatches(holders.remove(random.nextInt(holders.size())));
                 releasedCount++;
             }
-            assertThat(holders.stream().flatMap(write -> Arrays.stream(write.keys)))
-                    .doesNotHaveDuplicates();
+            List<Byte> heldKeys = holders.stream()
+                    .flatMap(write -> Arrays.stream(write.keys))
+                    .map(key -> key[0])
+                    .toList();
+            for (PendingWrite write : holders) {
+                for (int index = 0; index < write.keys.length - write.snapshotCount; index++) {
+                    assertThat(heldKeys).containsOnlyOnce(write.keys[index][0]);
+                }
+            }
         }
         assertThat(releasedCount).isEqualTo(submittedCount);
     }
 
-    private static PendingWrite createWrite(int... keys) {
+    private void releaseLatches(PendingWrite write) {
+        Arrays.stream(write.latches).forEach(latches::releaseLatch);
+    }
+
+    private static PendingWrite createWrite(int snapshotCount, int... keys) {
         return new PendingWrite(
                 new Request(ByteWriter::new, 1, 0),
                 new PreparedWrite() {
+                    @Override
+                    public int getSnapshotCount() {
+                        return snapshotCount;
+                    }
+
                     @Override
                     public byte[][] getRecordKeys() {
                         return Arrays.stream(keys)

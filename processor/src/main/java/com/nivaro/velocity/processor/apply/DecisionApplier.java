@@ -56,8 +56,11 @@ final class DecisionApplier {
     byte[] applyDecision(ByteReader command, boolean isLegacy) {
         DecisionBody body = DecisionBody.decode(command.readSizedBytes());
         byte[] state = components.stateUpdates().resolveSnapshot(body.createStateKey(), command);
-        EventRecord event =
-                command.hasRemaining() ? EventRecord.decode(command.readBytes(command.getRemaining())) : null;
+        EventRecord event = command.hasRemaining()
+                ? EventRecord.decode(components
+                        .stateUpdates()
+                        .resolveValue(body.createEventKey(), command.readBytes(command.getRemaining())))
+                : null;
         Verdict verdict;
         if (event == null && body.hasEvent()) {
             verdict = Verdict.decline(DecisionDefinition.EVENT_NOT_FOUND);
@@ -72,6 +75,9 @@ final class DecisionApplier {
             FieldValues updatedValues = loadValues(body, updatedEvent);
             byte[] eventKey = body.createEventKey();
             records.putRecord(eventKey, updatedEvent.array());
+            if (!isLegacy) {
+                components.stateUpdates().addUpdate(eventKey, progress.getOffset(), updatedEvent.array());
+            }
             aggregator.correctEvent(eventKey, updatedEvent, values, updatedValues);
             values = updatedValues;
         }

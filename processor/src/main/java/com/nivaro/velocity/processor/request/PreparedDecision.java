@@ -35,8 +35,8 @@ record PreparedDecision(
     }
 
     @Override
-    public boolean readsKeyState() {
-        return stream.hasState();
+    public int getSnapshotCount() {
+        return (body.hasEvent() ? 1 : 0) + (stream.hasState() ? 1 : 0);
     }
 
     @Override
@@ -53,7 +53,7 @@ record PreparedDecision(
             }
             int prefixOffset = CommandType.DECIDE.beginCommand(entry);
             entry.writeSizedBytes(body.array());
-            KeyStateUpdates.writeSnapshot(stream, progress, stored, entry);
+            KeyStateUpdates.writeSnapshot(stream, body.hasEvent(), progress, stored, entry);
             EventRecord event = body.hasEvent()
                     ? EventRecord.findRetained(
                             stream, stored[1], progress.getHorizon().getTime(timeMillis))

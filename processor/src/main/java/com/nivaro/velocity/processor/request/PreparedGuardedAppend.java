@@ -15,7 +15,7 @@ record PreparedGuardedAppend(
         implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
-        if (!readsKeyState()) {
+        if (!append.stream().hasState()) {
             return append.getRecordKeys();
         }
         return append.excludesCurrent()
@@ -24,8 +24,8 @@ record PreparedGuardedAppend(
     }
 
     @Override
-    public boolean readsKeyState() {
-        return append.stream().hasState();
+    public int getSnapshotCount() {
+        return append.stream().hasState() ? 1 : 0;
     }
 
     @Override
@@ -44,7 +44,8 @@ record PreparedGuardedAppend(
         String violation = append.findViolation(body.decisionId(), timeMillis);
         if (violation == null) {
             int prefixOffset = CommandType.GUARDED_APPEND.beginCommand(entry);
-            KeyStateUpdates.writeSnapshot(append.stream(), progress, stored, entry.writeSizedBytes(body.array()));
+            KeyStateUpdates.writeSnapshot(
+                    append.stream(), false, progress, stored, entry.writeSizedBytes(body.array()));
             SizePrefix.endContent(append.writeAppendBody(entry), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);

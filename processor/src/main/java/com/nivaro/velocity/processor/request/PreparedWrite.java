@@ -20,19 +20,19 @@ public interface PreparedWrite {
     byte[][] getRecordKeys();
 
     /**
-     * Returns whether the last record is a key's state. It needs no latch, but its value must be the one at the
-     * partition's applied offset when {@link #writeCommand} is called.
+     * Returns how many of the last records the command logs as a snapshot; see {@code KeyStateUpdates}. Such writes share
+     * the record, but its value must be the one at the partition's applied offset when {@link #writeCommand} is called.
      */
-    default boolean readsKeyState() {
-        return false;
+    default int getSnapshotCount() {
+        return 0;
     }
 
     /**
      * Appends exactly one command to {@code entry}.
      *
-     * @param stored the current value of each record key, or null; no other command may change a latched record before
-     *     this one is applied
-     * @param timeMillis the cluster time, which is at most the log time of the entry
+     * @param stored the current value of each record key, or null; no other command may change a record before this one
+     *     is applied, unless both log it as a snapshot
+     * @param timeMillis the log time of the entry
      */
     void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry);
 }

@@ -11,45 +11,63 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Brings key state to apply without a disk read and without a latch, so that decisions on one key share commits.
+ * Brings key state and events to apply without a disk read, and lets decisions on one key or event share commits.
  *
- * <p>The owner logs a <em>snapshot</em> with each decision: its applied offset, and the key's state at that offset.
- * Commands that were in flight then may update the state before the decision is applied. This table holds those updates,
+ * <p>The owner logs a <em>snapshot</em> with each decision: its applied offset, and the key's state and the event at that offset.
+ * Commands that were in flight then may update them before the decision is applied. This table holds those updates,
  * and takes precedence. Snapshot offsets never decrease along the log, so each snapshot evicts the updates that it
  * covers. The table is thus a function of the log alone, whenever a replica takes its checkpoints, and no larger than
  * the number of commands in flight.
  */
 public final class KeyStateUpdates {
+    private static final int NO_SNAPSHOT = 0;
+    private static final int OFFSET_AND_STATE = 1;
+    private static final int OFFSET_ONLY = 2;
+
     private record Update(long offset, byte[] value) {}
 
     /** By rising offset. A {@link ByteBuffer} is comparable, so keys chosen to collide cost O(log n). */
     private final Map<ByteBuffer, Update> updatesByKey = new LinkedHashMap<>();
 
     /**
-     * Writes {@code bool} whether the stream has state, and if so the {@code var} offset and the sized record value.
+     * Writes the {@code u8} kind of the snapshot, then its {@code var} offset and the sized state, if it has them.
      *
+     * @param hasEvent whether the command carries a stored event, whose value is that at the same offset
      * @param stored the values of a {@code PreparedWrite}, of which the last is the state if the stream has any
      */
     public static void writeSnapshot(
-            StreamDefinition stream, ApplyProgress progress, byte[] @Nullable [] stored, ByteWriter entry) {
-        entry.writeBoolean(stream.hasState());
+            StreamDefinition stream,
+            boolean hasEvent,
+            ApplyProgress progress,
+            byte[] @Nullable [] stored,
+            ByteWriter entry) {
         if (stream.hasState()) {
             byte[] value = stored[stored.length - 1];
-            entry.writeVarLong(progress.getOffset()).writeSizedBytes(value == null ? KeyStateRecord.EMPTY : value);
+            entry.writeByte(OFFSET_AND_STATE).writeVarLong(progress.getOffset());
+            entry.writeSizedBytes(value == null ? KeyStateRecord.EMPTY : value);
+        } else if (hasEvent) {
+            entry.writeByte(OFFSET_ONLY).writeVarLong(progress.getOffset());
+        } else {
+            entry.writeByte(NO_SNAPSHOT);
         }
     }
 
-    /** Consumes the snapshot of {@code command}, and returns the current value of the record {@code key}. */
+    /** Consumes the snapshot of {@code command}, and returns the current value of the state record {@code key}. */
     public byte[] resolveSnapshot(byte[] key, ByteReader command) {
-        if (!command.readBoolean()) {
+        int kind = command.readByte();
+        if (kind == NO_SNAPSHOT) {
             return KeyStateRecord.EMPTY;
         }
         long snapshotOffset = command.readVarLong();
-        byte[] snapshotValue = command.readSizedBytes();
         Iterator<Update> oldestFirst = updatesByKey.values().iterator();
         while (oldestFirst.hasNext() && oldestFirst.next().offset() <= snapshotOffset) {
             oldestFirst.remove();
         }
+        return kind == OFFSET_ONLY ? KeyStateRecord.EMPTY : resolveValue(key, command.readSizedBytes());
+    }
+
+    /** Returns the current value of a record that had {@code snapshotValue} in the snapshot that was resolved last. */
+    public byte[] resolveValue(byte[] key, byte[] snapshotValue) {
         Update update = updatesByKey.get(ByteBuffer.wrap(key));
         return update == null ? snapshotValue : update.value();
     }
