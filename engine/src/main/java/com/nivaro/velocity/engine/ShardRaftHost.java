@@ -46,6 +46,11 @@ abstract class ShardRaftHost implements RaftHost {
     }
 
     @Override
+    public int getStallPercent() {
+        return context.host().getStallPercent();
+    }
+
+    @Override
     public long getFailbackOffsetNanos() {
         return FailbackSchedule.computeOffsetNanos(context.getLayout(), partition);
     }

@@ -181,6 +181,23 @@ class OwnershipTest {
     }
 
     @Test
+    void movesOwnershipFromAStallingNodeOnlyToOneThatStallsMuchLess() {
+        TestGroup group = TestGroup.startGroup();
+        group.nodes.forEach(node -> node.stallPercent = node.id == 1 ? 60 : 20);
+        group.runForMillis(5_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(1);
+
+        group.getNode(3).stallPercent = 0;
+        group.waitUntil(() -> group.getReplica(3).canPropose());
+        group.getNode(1).stallPercent = 20;
+        group.runForMillis(10_000);
+        assertThat(group.highestOwnedEpoch).isEqualTo(2);
+
+        group.getNode(1).stallPercent = 0;
+        group.waitUntil(() -> group.getReplica(1).canPropose());
+    }
+
+    @Test
     void addsTheHostsOffsetToTheDelayOfAReturn() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.failbackOffsetNanos = 1_000_000_000);

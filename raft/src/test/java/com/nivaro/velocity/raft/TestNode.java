@@ -24,6 +24,7 @@ public final class TestNode implements RaftHost, LogStorage {
     public boolean isDiskStalled;
     boolean isShortOfResources;
     boolean isCatchingUp;
+    int stallPercent;
     public IntPredicate isPeerReachable = _ -> true;
     long failbackOffsetNanos;
     public boolean isMarkedVerified;
@@ -131,6 +132,11 @@ public final class TestNode implements RaftHost, LogStorage {
     @Override
     public boolean isShortOfResources() {
         return isShortOfResources;
+    }
+
+    @Override
+    public int getStallPercent() {
+        return stallPercent;
     }
 
     @Override

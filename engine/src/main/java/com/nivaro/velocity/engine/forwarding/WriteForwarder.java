@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.raft.RaftReplica;
+import com.nivaro.velocity.raft.context.OwnershipPenalty;
 import java.util.ArrayDeque;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -194,6 +195,7 @@ public final class WriteForwarder {
         batchNodeId = raft.getOwnerNodeId();
         if (!raft.isCurrentFollower(nowNanos)
                 || context.host().isNodeCatchingUp()
+                || context.host().getStallPercent() > OwnershipPenalty.MAX_OWNER_STALL_PERCENT
                 || !context.messenger().isWritable(batchNodeId)) {
             return false;
         }

@@ -39,6 +39,11 @@ public interface ShardHost {
     /** Returns whether {@code Shard#isCatchingUp} was recently true for any shard of this node. */
     boolean isNodeCatchingUp();
 
+    /** Returns the share of the last seconds in which this shard's thread was kept from running. */
+    default int getStallPercent() {
+        return 0;
+    }
+
     /** Returns a message while the disk or the memory budget is exhausted, and null otherwise. */
     @Nullable
     String getResourceShortage();

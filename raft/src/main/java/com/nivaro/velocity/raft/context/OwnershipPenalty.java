@@ -5,10 +5,17 @@ package com.nivaro.velocity.raft.context;
  * the clients of that zone either, and one that is short of disk or memory refuses all writes.
  */
 public final class OwnershipPenalty {
-    private static final int UNREACHABLE_PEER = 1;
+    /** An owner that stalls for this share of the time hands over. */
+    public static final int MAX_OWNER_STALL_PERCENT = 25;
+
+    /** Lower, so that ownership does not move back and forth while all machines are busy. */
+    private static final int MAX_CANDIDATE_STALL_PERCENT = 12;
+
+    private static final int STALLING = 1;
+    private static final int UNREACHABLE_PEER = 2;
 
     /** For each source, so that one which no replica reaches does not hide another which only the owner misses. */
-    private static final int UNREACHABLE_SOURCE = 2;
+    private static final int UNREACHABLE_SOURCE = 4;
 
     /** Not a shortage, which two replicas can cancel: repairs need the intact replica as their owner. */
     private static final int DAMAGE = 1 << 19;
@@ -16,7 +23,7 @@ public final class OwnershipPenalty {
     private static final int SHORTAGE = 1 << 20;
 
     /** Only followers report it, since it is no reason to give up ownership. A shortage outranks it. */
-    private static final int CATCHING_UP = 1;
+    private static final int CATCHING_UP = UNREACHABLE_PEER;
 
     /** The links of a returning node recover at different times, which must not make one of its peers look better. */
     private static final long REPORT_RETENTION_NANOS = 1_500_000_000;
@@ -64,8 +71,11 @@ public final class OwnershipPenalty {
         for (int voterId : context.getConfiguration().getVoterIds()) {
             currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }
-        if (currentValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
-            reportedValue = currentValue;
+        int stallPercent = context.host.getStallPercent();
+        currentValue |= stallPercent > MAX_OWNER_STALL_PERCENT ? STALLING : 0;
+        int candidateValue = currentValue | (stallPercent > MAX_CANDIDATE_STALL_PERCENT ? STALLING : 0);
+        if (candidateValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
+            reportedValue = candidateValue;
             reportExpiryNanos = context.activeNanos + REPORT_RETENTION_NANOS;
         }
     }

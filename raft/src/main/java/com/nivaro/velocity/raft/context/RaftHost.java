@@ -32,6 +32,11 @@ public interface RaftHost {
         return false;
     }
 
+    /** Returns the share of the last seconds in which this replica's thread was kept from running. */
+    default int getStallPercent() {
+        return 0;
+    }
+
     /** Returns how much longer than the configured delay this group waits before it returns to its preferred owner. */
     default long getFailbackOffsetNanos() {
         return 0;

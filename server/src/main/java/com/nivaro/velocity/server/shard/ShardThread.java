@@ -36,6 +36,8 @@ import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import com.nivaro.velocity.transport.PacedEventLoop;
 import io.netty.channel.Channel;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
@@ -65,6 +67,8 @@ public final class ShardThread implements ShardHost {
 
     private static final int MAX_WRITES_PER_SECOND = 10_000;
 
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private record PeerShard(int nodeId, int shardIndex) {}
 
     private final int shardIndex;
@@ -72,6 +76,7 @@ public final class ShardThread implements ShardHost {
     private final NodeResources resources;
     private final ShardObserver observer;
     private final PacedEventLoop loop;
+    private final StallMeter stallMeter = new StallMeter();
     private final ShardLog log;
     private final ShardMailbox mailbox;
     private final ClientConnections clients;
@@ -271,6 +276,11 @@ public final class ShardThread implements ShardHost {
     }
 
     @Override
+    public int getStallPercent() {
+        return stallMeter.getStallPercent();
+    }
+
+    @Override
     public @Nullable String getResourceShortage() {
         return resources.getShortage();
     }
@@ -377,7 +387,7 @@ public final class ShardThread implements ShardHost {
                 allShards.get(index).mailbox.sendFrames(shardBuffers[index]);
             }
         }
-        return deadlineNanos;
+        return stallMeter.recordIteration(System.nanoTime(), THREADS.getCurrentThreadCpuTime(), deadlineNanos);
     }
 
     /** Needs no deadline of its own, because the shard wakes at least this often to exchange clock samples. */

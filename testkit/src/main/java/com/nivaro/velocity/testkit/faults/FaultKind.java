@@ -10,6 +10,7 @@ public enum FaultKind {
     KILL,
     RESTART,
     PAUSE,
+    THROTTLE,
     REBOOT,
     CLEAN_REBOOT_DURING_OUTAGE,
     KILL_ALL,
@@ -71,6 +72,7 @@ public enum FaultKind {
             case KILL -> ProcessFaults.killNode(target);
             case RESTART -> ProcessFaults.restartNode(target);
             case PAUSE -> ProcessFaults.pauseNode(target);
+            case THROTTLE -> ProcessFaults.throttleNode(target);
             case REBOOT -> ProcessFaults.rebootNode(target);
             case CLEAN_REBOOT_DURING_OUTAGE -> ProcessFaults.rebootCleanlyDuringOutage(target);
             case KILL_ALL -> ProcessFaults.killAllNodes(target);

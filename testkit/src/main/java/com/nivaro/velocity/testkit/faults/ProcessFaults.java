@@ -1,9 +1,15 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.testkit.cluster.LocalNode;
+import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /** Faults that stop or pause processes and leave their disks intact. */
 final class ProcessFaults {
+    private static final Duration THROTTLE_PAUSE = Duration.ofMillis(30);
+    private static final Duration THROTTLE_RUN = Duration.ofMillis(20);
+    private static final int THROTTLE_CYCLE_COUNT = 200;
+
     private ProcessFaults() {}
 
     static Injection killNode(FaultTarget target) {
@@ -45,6 +51,19 @@ final class ProcessFaults {
         } finally {
             target.getCluster().resumeNode(target.getNodeId());
         }
+    }
+
+    /** Lets the node run for 40% of the time, in pauses that are too short for an election. */
+    static Injection throttleNode(FaultTarget target) {
+        for (int count = 0; count < THROTTLE_CYCLE_COUNT; count++) {
+            target.getCluster().pauseNode(target.getNodeId());
+            LockSupport.parkNanos(THROTTLE_PAUSE.toNanos());
+            target.getCluster().resumeNode(target.getNodeId());
+            LockSupport.parkNanos(THROTTLE_RUN.toNanos());
+        }
+        return Injection.createHit("throttled for %s ms"
+                .formatted(
+                        THROTTLE_CYCLE_COUNT * THROTTLE_PAUSE.plus(THROTTLE_RUN).toMillis()));
     }
 
     static Injection killAllNodes(FaultTarget target) {
