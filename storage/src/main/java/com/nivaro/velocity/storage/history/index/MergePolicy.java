@@ -1,0 +1,121 @@
+package com.nivaro.velocity.storage.history.index;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the next merge step from the state alone. {@code docs/history-index.md} gives the rules.
+ *
+ * @param sliceEntryCount the size of a step; a merge of more than half as many entries is large
+ */
+record MergePolicy(long sliceEntryCount) {
+    static final MergePolicy DEFAULT = new MergePolicy(1 << 25);
+
+    static final int MERGE_WIDTH = 8;
+    /** A peak defers large merges only below this number of runs, because each run slows every query. */
+    static final int MAX_DEFERRED_RUN_COUNT = 24;
+
+    private static final int MAX_TIER_INPUT_COUNT = 32;
+    /** The ratio of the largest to the smallest run of a tier. */
+    private static final int TIER_SPAN = 5;
+
+    private static final long MIN_TIER_ENTRY_COUNT = 1 << 12;
+    private static final double MAX_DEAD_RATIO = 0.1;
+    private static final double MAX_DEFERRED_DEAD_RATIO = 0.25;
+
+    /**
+     * Returns null if no merge is due.
+     *
+     * @param lacksFilterMemory whether fewer runs would save more in disk reads than merges into the base run cost
+     */
+    @Nullable
+    MergeStep chooseStep(
+            IndexState state, long newRunId, LongPredicate isDeleted, boolean isPeak, boolean lacksFilterMemory) {
+        List<Run> runs = state.runs();
+        long[] liveCounts =
+                runs.stream().mapToLong(run -> run.countLiveEntries(isDeleted)).toArray();
+        long liveCount = 0;
+        long deadCount = 0;
+        int outputIndex = -1;
+        int freeIndex = 0;
+        for (int i = 0; i < runs.size(); i++) {
+            Run run = runs.get(i);
+            outputIndex = run.isMergeOutput() ? i : outputIndex;
+            freeIndex = run.isMergeInput() ? i + 1 : freeIndex;
+            if (!run.isMergeOutput()) {
+                liveCount += liveCounts[i];
+                deadCount += run.addresses().countEntries() - liveCounts[i];
+            }
+        }
+        boolean defersLarge =
+                isPeak && runs.size() < MAX_DEFERRED_RUN_COUNT && deadCount <= MAX_DEFERRED_DEAD_RATIO * liveCount;
+        List<Run> inputs = List.of();
+        if (outputIndex < 0 && lacksFilterMemory && isBaseMergeDue(runs, liveCounts)) {
+            inputs = defersLarge && isLarge(liveCount)
+                    ? inputs
+                    : runs.subList(0, Math.min(runs.size(), MergeStep.MAX_INPUT_COUNT));
+        }
+        if (inputs.isEmpty()) {
+            inputs = findFullTier(runs, liveCounts, freeIndex, defersLarge);
+        }
+        if (inputs.isEmpty() && outputIndex >= 0) {
+            return defersLarge
+                    ? null
+                    : MergeStep.continueMerge(
+                            runs.get(outputIndex), runs.subList(outputIndex + 1, freeIndex), sliceEntryCount);
+        }
+        if (inputs.isEmpty() && deadCount > MAX_DEAD_RATIO * liveCount) {
+            Run run = Collections.max(
+                    runs,
+                    Comparator.comparingLong(
+                            each -> each.addresses().countEntries() - each.countLiveEntries(isDeleted)));
+            inputs = defersLarge && isLarge(run.countLiveEntries(isDeleted)) ? inputs : List.of(run);
+        }
+        return inputs.isEmpty() ? null : MergeStep.startMerge(newRunId, inputs, isDeleted, sliceEntryCount);
+    }
+
+    private boolean isLarge(long entryCount) {
+        return entryCount > sliceEntryCount / 2;
+    }
+
+    /** Time-ordered ids skip old runs without filters, so they gain nothing from a base run. */
+    private static boolean isBaseMergeDue(List<Run> runs, long[] liveCounts) {
+        if (runs.size() < 2) {
+            return false;
+        }
+        long newerCount = Arrays.stream(liveCounts).skip(1).sum();
+        long untimedCount = runs.stream()
+                .skip(1)
+                .mapToLong(run -> run.idRanges().untimedCount())
+                .sum();
+        return newerCount * MERGE_WIDTH >= liveCounts[0] && untimedCount * MERGE_WIDTH >= newerCount;
+    }
+
+    /**
+     * Returns the newest tier that has enough runs, or an empty list. As in Lucene's {@code LogMergePolicy}, a tier ends
+     * with the last run that is near the largest remaining one in size, so it includes the smaller runs before that.
+     */
+    private List<Run> findFullTier(List<Run> runs, long[] liveCounts, int firstIndex, boolean defersLarge) {
+        List<Run> inputs = List.of();
+        for (int start = firstIndex; start < runs.size(); ) {
+            long maxCount = Arrays.stream(liveCounts, start, runs.size()).max().orElseThrow();
+            int end = runs.size();
+            while (Math.max(liveCounts[end - 1], MIN_TIER_ENTRY_COUNT) * TIER_SPAN < maxCount) {
+                end--;
+            }
+            int inputEnd = Math.min(end, start + MAX_TIER_INPUT_COUNT);
+            if (end - start >= MERGE_WIDTH
+                    && !(defersLarge
+                            && isLarge(
+                                    Arrays.stream(liveCounts, start, inputEnd).sum()))) {
+                inputs = runs.subList(start, inputEnd);
+            }
+            start = end;
+        }
+        return inputs;
+    }
+}
