@@ -102,7 +102,7 @@ public final class BackupEntries {
     /** Returns the step after which commands of {@code type} are omitted. A digest would reveal an omission. */
     private static BackupStep getEndStep(CommandType type) {
         return switch (type) {
-            case TRIM, DIGEST -> BackupStep.PREPARE;
+            case TRIM, DIGEST, LEGACY_DIGEST -> BackupStep.PREPARE;
             case DELIVER, SKIP_DELTAS -> BackupStep.END_DELIVERIES;
             case BIND -> BackupStep.END_BINDINGS;
             default -> BackupStep.END_WRITES;

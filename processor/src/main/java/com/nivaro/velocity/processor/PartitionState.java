@@ -105,9 +105,9 @@ public final class PartitionState implements AutoCloseable {
         return components.records().findRecord(key);
     }
 
-    /** Overlaps the cache misses of later calls to {@link #findRecentRecord}. */
-    public void prefetchRecentRecords(List<byte[]> keys) {
-        components.records().prefetchRecords(keys);
+    /** Like {@link #findRecentRecord} for each key, with overlapping cache misses. */
+    public void findRecentRecords(List<byte[]> keys, byte[] @Nullable [] values) {
+        components.records().findRecords(keys, values);
     }
 
     /** Applies the committed entry that fills {@code payload} from {@code offset}. Each command takes one offset. */

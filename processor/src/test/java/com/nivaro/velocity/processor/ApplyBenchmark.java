@@ -12,8 +12,10 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -134,9 +136,11 @@ final class ApplyBenchmark implements AnswerSink {
             writes[index] = state.prepareWrite(FrameType.APPEND, reader);
         }
         endPhase(Phase.PREPARE);
-        for (int index = 0; index < appendCount; index++) {
-            stored[index][0] = state.findRecentRecord(writes[index].getRecordKeys()[0]);
+        List<byte[]> keys = new ArrayList<>(appendCount);
+        for (PreparedWrite write : writes) {
+            keys.add(write.getRecordKeys()[0]);
         }
+        state.findRecentRecords(keys, new byte[appendCount][]);
         endPhase(Phase.LOOKUP);
         for (int index = 0; index < appendCount; index++) {
             writes[index].writeCommand(stored[index], time, entry);

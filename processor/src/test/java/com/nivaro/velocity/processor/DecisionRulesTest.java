@@ -154,7 +154,7 @@ class DecisionRulesTest {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         DecisionBody body = DecisionBody.decode(requests.encodeDecision("listed", "", "4000", "e1", Map.of()));
         ByteWriter record = new ByteWriter();
-        EventRecord.writeHeader(true, MIDNIGHT, 1, 1, record);
+        EventRecord.writeHeader(true, MIDNIGHT, 1, 1, MIDNIGHT, record);
         EventRecord event = EventRecord.decode(record.toByteArray());
         DecisionEvaluator evaluator = new DecisionEvaluator(requests.getStream());
         try (PartitionComponents components = PartitionComponents.createEmpty(SCHEMA, 0, 1, 1)) {
@@ -173,9 +173,13 @@ class DecisionRulesTest {
 
     private void applyLegacyCommand(FrameType type, byte[] body) {
         ByteWriter entry = TestReplica.beginEntry(MIDNIGHT);
-        int codeOffset = entry.getSize();
-        replica.writeCommand(replica.getState().prepareWrite(type, new ByteReader(body)), MIDNIGHT, entry);
-        entry.getArray()[codeOffset] = (byte) (type == DECIDE ? 30 : 31);
+        if (type == DECIDE) {
+            int codeOffset = entry.getSize();
+            replica.writeCommand(replica.getState().prepareWrite(type, new ByteReader(body)), MIDNIGHT, entry);
+            entry.getArray()[codeOffset] = 30;
+        } else {
+            ReleasedCommands.writeAppend(body, entry);
+        }
         replica.applyAsOwner(entry);
     }
 

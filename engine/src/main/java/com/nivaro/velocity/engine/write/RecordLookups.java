@@ -102,13 +102,14 @@ final class RecordLookups {
         for (PendingWrite write : writes) {
             Collections.addAll(keys, write.keys);
         }
-        state.prefetchRecentRecords(keys);
+        byte[] @Nullable [] recentValues = new byte[keys.size()][];
+        state.findRecentRecords(keys, recentValues);
         boolean[] filterMatches = storage.queryRecordFilter(keys);
         int keyIndex = 0;
         for (PendingWrite write : writes) {
             boolean needsStorage = false;
             for (int index = 0; index < write.keys.length; index++, keyIndex++) {
-                write.stored[index] = state.findRecentRecord(write.keys[index]);
+                write.stored[index] = recentValues[keyIndex];
                 needsStorage |= write.stored[index] == null && filterMatches[keyIndex];
             }
             continueLookup(write, needsStorage);

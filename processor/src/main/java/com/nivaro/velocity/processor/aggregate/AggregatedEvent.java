@@ -41,6 +41,10 @@ public final class AggregatedEvent implements MemberValues {
         return this;
     }
 
+    long getTime() {
+        return time;
+    }
+
     boolean isPresent(int fieldId) {
         return fieldId == primaryKeyId || values.isPresent(fieldId);
     }
@@ -57,8 +61,11 @@ public final class AggregatedEvent implements MemberValues {
 
     /** Writes a string field that is present in the {@code text} encoding. */
     void writeText(int fieldId, ByteWriter writer) {
-        ByteReader text = openText(fieldId);
-        writer.writeBytes(text.getArray(), text.getOffset(), text.getRemaining());
+        if (fieldId == primaryKeyId) {
+            writer.writeBytes(identityArray, keyOffset, keyLength);
+        } else {
+            values.writeText(fieldId, writer);
+        }
     }
 
     boolean matches(EventFilter filter) {

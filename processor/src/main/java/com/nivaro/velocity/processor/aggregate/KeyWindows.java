@@ -105,13 +105,12 @@ public final class KeyWindows implements AutoCloseable {
         }
     }
 
-    /** Writes the event's value of this key, or returns false if a field of the key is absent or cannot be a key. */
-    public boolean tryWriteKey(AggregatedEvent event, ByteWriter writer) {
+    /** Returns whether each field of this key is present in {@code event} and can be a key. */
+    public boolean hasKey(AggregatedEvent event) {
         for (int fieldId : keyFieldIds) {
             if (!event.isPresent(fieldId) || !(key.limitsValues() || event.isValidKey(fieldId))) {
                 return false;
             }
-            event.writeText(fieldId, writer);
         }
         return true;
     }
@@ -163,19 +162,28 @@ public final class KeyWindows implements AutoCloseable {
         return prefixOffset;
     }
 
-    /** Writes an event or a correction with the loaded operands. */
-    public void writeInput(int kind, byte[] array, int keyOffset, int keyLength, long time, ByteWriter writer) {
+    /** Replaces the content of {@code input} by an event or a correction with the loaded operands. */
+    public void writeInput(int kind, AggregatedEvent event, WindowInput input) {
+        ByteWriter writer = input.bytes;
+        writer.clear();
         int prefixOffset = beginInput(kind, writer);
-        writer.writeBytes(array, keyOffset, keyLength);
+        int keyOffset = writer.getSize();
+        for (int fieldId : keyFieldIds) {
+            event.writeText(fieldId, writer);
+        }
+        input.keyLength = writer.getSize() - keyOffset;
         if (kind >= KIND_BACKFILL) {
             writer.writeSizedBytes(markedColumns.toByteArray());
         }
-        writer.writeVarLong(time);
+        writer.writeVarLong(event.getTime());
         if (isCorrection(kind)) {
             previousOperands.write(writer);
         }
         operands.write(writer);
+        // A long input moves when its length is written.
+        int keyDistance = writer.getSize() - keyOffset;
         SizePrefix.endContent(writer, prefixOffset);
+        input.keyOffset = writer.getSize() - keyDistance;
     }
 
     /** Adds the loaded event to a key and, if {@code loadsTotals}, loads its totals at {@code logTime}. */

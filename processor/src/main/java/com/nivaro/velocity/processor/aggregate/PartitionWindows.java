@@ -188,16 +188,17 @@ public final class PartitionWindows implements AutoCloseable {
         content.requireEnd();
     }
 
-    /** Applies and records the window input from {@code start} to {@code end}, whose key has been decoded. */
-    public void applyInput(byte[] array, int start, int end, WindowOperation key, long logTime) {
-        recordInput(array, start, end - start, replayInput(array, end, key, logTime), logTime);
+    /** Applies a new input like {@link #replayInput}. The caller must then record it. */
+    public long applyInput(byte[] array, int end, WindowOperation key, long logTime) {
+        long expiryTime = replayInput(array, end, key, logTime);
         if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
                 && windows[key.windowsIndex].getDefinition().index() > 0) {
             advancedCoverages.addAll(windows[key.windowsIndex].listAdvancedCoverages());
         }
+        return expiryTime;
     }
 
-    /** Applies the window input that ends at {@code end} without recording it, and returns its expiry time. */
+    /** Applies the window input that ends at {@code end}, whose key has been decoded, and returns its expiry time. */
     public long replayInput(byte[] array, int end, WindowOperation key, long logTime) {
         int keyEnd = key.keyOffset + key.keyLength;
         return windows[key.windowsIndex].applyInput(key, content.wrap(array, keyEnd, end - keyEnd), logTime);
@@ -215,9 +216,9 @@ public final class PartitionWindows implements AutoCloseable {
         store.prefetch(operation.hash);
     }
 
-    /** Adds an applied window input to the digest and, unless it has expired, to the next checkpoint. */
-    public void recordInput(byte[] array, int offset, int length, long expiryTime, long logTime) {
-        digest.addBytes(array, offset, length);
+    /** Adds applied window inputs to the digest and, unless all have expired, to the next checkpoint. */
+    public void recordInputs(byte[] array, int offset, int length, long expiryTime, long logTime) {
+        digest.addInputs(array, offset, length);
         if (expiryTime > logTime) {
             inputLog.addInput(array, offset, length, expiryTime);
         }

@@ -7,13 +7,13 @@ import com.nivaro.velocity.processor.decision.DecisionEvaluator;
 import com.nivaro.velocity.processor.decision.DecisionEvaluator.Verdict;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.AppendCommand;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
-import com.nivaro.velocity.processor.request.PreparedAppend;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.FirstAnswers;
@@ -34,17 +34,16 @@ final class DecisionApplier {
     private final PartitionComponents components;
     private final ApplyProgress progress;
     private final RecentRecords records;
-    private final EventApplier events;
-    private final EventAggregator aggregator;
+    private final EventApplier[] eventsByStream;
+    private final AppendCommand append = new AppendCommand();
     private final FirstAnswers firstAnswers;
     private final DecisionEvaluator[] evaluatorByStream;
     private final WindowOperation primaryKey = new WindowOperation();
 
-    DecisionApplier(Schema schema, PartitionComponents components, EventApplier events) {
+    DecisionApplier(Schema schema, PartitionComponents components, EventApplier[] eventsByStream) {
         this.schema = schema;
         this.components = components;
-        this.events = events;
-        aggregator = new EventAggregator(schema, components);
+        this.eventsByStream = eventsByStream;
         progress = components.progress();
         records = components.records();
         firstAnswers = new FirstAnswers(progress, records);
@@ -78,7 +77,7 @@ final class DecisionApplier {
             if (!isLegacy) {
                 components.stateUpdates().addUpdate(eventKey, progress.getOffset(), updatedEvent.array());
             }
-            aggregator.correctEvent(eventKey, updatedEvent, values, updatedValues);
+            eventsByStream[body.streamId()].getAggregator().correctEvent(eventKey, updatedEvent, values, updatedValues);
             values = updatedValues;
         }
         byte[] outcome = recordOutcome(body, body.computeDecisionId(), verdict, values, state, isLegacy);
@@ -98,8 +97,13 @@ final class DecisionApplier {
         PackedText.skip(command);
         PartitionWindows windows = components.windows();
         windows.decodeKey(windows.getWindowsIndex(body.streamId(), 0), command, primaryKey);
-        int flags = command.readByte();
-        EventRecord sentEvent = readNewEvent((flags & PreparedAppend.FLAG_HAS_TIME) != 0, command);
+        EventApplier events = eventsByStream[body.streamId()];
+        append.readHeader(command, isLegacy, progress.getEntryTime(), progress.getLogTime());
+        ByteWriter sentValue = new ByteWriter();
+        events.writeRecordHeader(append, sentValue);
+        EventRecord sentEvent = EventRecord.decode(sentValue
+                .writeBytes(command.getArray(), command.getOffset(), command.getRemaining())
+                .toByteArray());
         Verdict verdict = evaluateDecision(body, sentEvent, state, isLegacy);
         if (evaluatorByStream[body.streamId()].isEventTooLate()) {
             return null;
@@ -109,28 +113,20 @@ final class DecisionApplier {
         byte[] outcome = recordOutcome(body, body.computeAppendDecisionId(event), verdict, values, state, isLegacy);
         boolean isRejected = !verdict.isApproved() && verdict.updatedEvent() == null;
         records.putRecord(body.createEventKey(), event.encodeWithOutcome(outcome, isRejected));
-        boolean excludesCurrent = (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0;
+        boolean excludesCurrent = append.excludesCurrent();
         if (excludesCurrent) {
             KeyWindows primary = windows.getWindows(primaryKey.windowsIndex);
             firstAnswers.storeAnswer(primary, command.getArray(), recordKeyOffset, primaryKey, event.time());
         }
         if (!isRejected) {
             boolean loadsTotals = appendAnswer != null && !excludesCurrent;
-            aggregator.addEvent(command.getArray(), recordKeyOffset, primaryKey, event.time(), values, loadsTotals);
+            events.getAggregator()
+                    .addEvent(command.getArray(), recordKeyOffset, primaryKey, event.time(), values, loadsTotals);
         }
         if (appendAnswer != null) {
-            events.writeAppendAnswer(windows.getWindows(primaryKey.windowsIndex), appendAnswer);
+            events.writeAppendAnswer(appendAnswer);
         }
         return outcome;
-    }
-
-    /** Returns the record for the time and the fields at which {@code command} is. */
-    private EventRecord readNewEvent(boolean hasTime, ByteReader command) {
-        long time = hasTime ? command.readVarLong() : progress.getLogTime();
-        ByteWriter value = new ByteWriter();
-        EventRecord.writeHeader(hasTime, time, progress.getEpoch(), progress.getOffset(), value);
-        return EventRecord.decode(value.writeBytes(command.getArray(), command.getOffset(), command.getRemaining())
-                .toByteArray());
     }
 
     /** Leaves the totals of the primary key loaded. */

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 public final class EntryApplier {
     private static final int GROUP_SIZE = WindowStore.MAX_PREFETCH_COUNT;
 
+    /** Consecutive inputs are recorded with one copy, up to this size plus one input. */
+    private static final int MAX_RECORDED_BYTES = 64 * 1024;
+
     private final PartitionComponents components;
     private final PartitionWindows windows;
     private final SchemaApplier schemas;
@@ -35,7 +38,7 @@ public final class EntryApplier {
     /** The part of a guarded append's answer that follows its outcome. */
     private final ByteWriter appendAnswer = new ByteWriter();
 
-    private EventApplier events;
+    private EventApplier[] eventsByStream;
     private DecisionApplier decisions;
     private int stepCount;
     private long epoch;
@@ -44,8 +47,8 @@ public final class EntryApplier {
         this.components = components;
         windows = components.windows();
         schemas = new SchemaApplier(components);
-        events = new EventApplier(components.getSchema(), components);
-        decisions = new DecisionApplier(components.getSchema(), components, events);
+        eventsByStream = createEventAppliers(components);
+        decisions = new DecisionApplier(components.getSchema(), components, eventsByStream);
         Arrays.setAll(steps, index -> new Step());
     }
 
@@ -69,16 +72,18 @@ public final class EntryApplier {
             step.type = type;
             step.start = start;
             step.end = start + length;
-            if (type == CommandType.APPEND) {
-                int streamId = RecordKeys.readStreamId(decoder.wrap(payload, start, length));
+            if (type == CommandType.APPEND || type == CommandType.LEGACY_APPEND) {
+                step.streamId = RecordKeys.readStreamId(decoder.wrap(payload, start, length));
                 PackedText.skip(decoder);
-                windows.decodeKey(windows.getWindowsIndex(streamId, 0), decoder, step.key);
+                windows.decodeKey(windows.getWindowsIndex(step.streamId, 0), decoder, step.key);
             } else if (type == CommandType.SCHEMA) {
                 // The keys of later steps must be decoded with the new version.
                 applySteps(payload, sink);
             }
         }
         applySteps(payload, sink);
+        components.records().flushRecords();
+        components.digest().mixChecksums();
     }
 
     /** Adds the inputs of a checkpoint, which are already part of the digest and of a stored chunk. */
@@ -115,21 +120,22 @@ public final class EntryApplier {
     }
 
     private void applySteps(byte[] payload, @Nullable AnswerSink sink) {
-        for (int index = 0; index < stepCount; index++) {
+        int index = 0;
+        while (index < stepCount) {
             Step step = steps[index];
             CommandType type = step.type;
             if (type == null) {
-                windows.applyInput(
-                        payload,
-                        step.start,
-                        step.end,
-                        step.key,
-                        components.progress().getLogTime());
+                index = applyInputs(payload, index);
                 continue;
             }
+            index++;
             components.progress().advancePosition(epoch);
-            if (type == CommandType.APPEND) {
-                events.applyAppend(payload, step.start, step.end, step.key, sink);
+            if (type == CommandType.APPEND || type == CommandType.LEGACY_APPEND) {
+                if (type == CommandType.APPEND) {
+                    components.digest().startHashing();
+                }
+                eventsByStream[step.streamId].applyAppend(
+                        payload, step.start, step.end, step.key, type == CommandType.LEGACY_APPEND, sink);
             } else {
                 command.wrap(payload, step.start, step.end - step.start);
                 byte[] outcome = applyCommand(type, sink != null);
@@ -139,6 +145,31 @@ public final class EntryApplier {
             }
         }
         stepCount = 0;
+    }
+
+    /** Applies and records the adjacent inputs from step {@code firstIndex}, and returns the index of the next step. */
+    private int applyInputs(byte[] payload, int firstIndex) {
+        long logTime = components.progress().getLogTime();
+        int start = steps[firstIndex].start;
+        int end = start;
+        long expiryTime = 0;
+        int index = firstIndex;
+        for (; index < stepCount && end - start < MAX_RECORDED_BYTES; index++) {
+            Step step = steps[index];
+            if (step.type != null || step.start != end) {
+                break;
+            }
+            end = step.end;
+            expiryTime = Math.max(expiryTime, windows.applyInput(payload, end, step.key, logTime));
+        }
+        windows.recordInputs(payload, start, end - start, expiryTime, logTime);
+        return index;
+    }
+
+    private static EventApplier[] createEventAppliers(PartitionComponents components) {
+        return components.getSchema().getStreams().stream()
+                .map(stream -> new EventApplier(stream, components))
+                .toArray(EventApplier[]::new);
     }
 
     /** Returns the outcome record if the command is a decision. */
@@ -161,14 +192,16 @@ public final class EntryApplier {
                 return command.readBytes(command.getRemaining());
             }
             case TRIM -> components.outbox().applyTrimCommand(command);
-            case DIGEST ->
+            case DIGEST -> {
+                components.records().flushRecords();
                 components.digest().applyCommand(command, components.progress().getOffset());
+            }
             case SCHEMA -> {
                 schemas.applySchema(command);
-                events = new EventApplier(components.getSchema(), components);
-                decisions = new DecisionApplier(components.getSchema(), components, events);
+                eventsByStream = createEventAppliers(components);
+                decisions = new DecisionApplier(components.getSchema(), components, eventsByStream);
             }
-            case BACKFILL -> schemas.applyBackfill(command, new EventAggregator(components.getSchema(), components));
+            case BACKFILL -> schemas.applyBackfill(command);
             case TIME_STEP -> new TimeSteps(components).applyCommand(command);
             case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
             case FORK -> components.lineage().applyFork(command, components.feed());
@@ -180,7 +213,15 @@ public final class EntryApplier {
                         .inbox()
                         .getLossDetector()
                         .checkSkip(command, components.progress().getLogTime());
-            case APPEND, DUPLICATE, REFUSE, REPEAT_BINDING, REPLAY_ANSWER, OMITTED, MARK_HISTORY -> {}
+            case APPEND,
+                    LEGACY_APPEND,
+                    LEGACY_DIGEST,
+                    DUPLICATE,
+                    REFUSE,
+                    REPEAT_BINDING,
+                    REPLAY_ANSWER,
+                    OMITTED,
+                    MARK_HISTORY -> {}
         }
         return null;
     }
@@ -209,7 +250,8 @@ public final class EntryApplier {
         switch (type) {
             case GUARDED_APPEND, LEGACY_GUARDED_APPEND ->
                 answer.writeBytes(appendAnswer.getArray(), 0, appendAnswer.getSize());
-            case DUPLICATE, GUARDED_DUPLICATE -> events.writeDuplicateAnswer(command, answer);
+            case DUPLICATE, GUARDED_DUPLICATE ->
+                eventsByStream[command.readVarInt()].writeDuplicateAnswer(command, answer);
             case REPLAY_ANSWER -> answer.writeBytes(command.getArray(), command.getOffset(), command.getRemaining());
             case BIND, REPEAT_BINDING -> {
                 components.progress().writePosition(answer);
@@ -232,6 +274,7 @@ public final class EntryApplier {
         @Nullable
         CommandType type;
 
+        int streamId;
         int start;
         int end;
     }

@@ -1,12 +1,11 @@
 package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
-import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.AppendCommand;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
-import com.nivaro.velocity.processor.request.PreparedAppend;
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.FirstAnswers;
 import com.nivaro.velocity.processor.state.PartitionComponents;
@@ -16,67 +15,76 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
-/** Applies new events and duplicates. It allocates nothing per event. */
+/** Applies the new events and the duplicates of one stream, in one version of the schema. It allocates nothing per event. */
 final class EventApplier {
     private final ApplyProgress progress;
     private final RecentRecords records;
-    private final PartitionWindows windows;
+    private final KeyWindows primary;
     private final EventAggregator aggregator;
     private final FirstAnswers firstAnswers;
-    private final FieldValues[] valuesByStream;
+    private final FieldValues values;
+    private final AppendCommand append = new AppendCommand();
     private final ByteReader reader = new ByteReader();
-    private final ByteWriter scratch = new ByteWriter();
 
-    EventApplier(Schema schema, PartitionComponents components) {
+    EventApplier(StreamDefinition stream, PartitionComponents components) {
         progress = components.progress();
         records = components.records();
-        windows = components.windows();
-        aggregator = new EventAggregator(schema, components);
+        primary = components.windows().getWindows(stream.id(), 0);
+        aggregator = new EventAggregator(stream, components);
         firstAnswers = new FirstAnswers(progress, records);
-        valuesByStream = schema.getStreams().stream()
-                .map(stream -> new FieldValues(stream.fields()))
-                .toArray(FieldValues[]::new);
+        values = new FieldValues(stream.fields());
     }
 
-    /** Applies the {@code CommandType#APPEND} body from {@code start} to {@code end}; {@code key} is its primary key. */
-    void applyAppend(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
+    EventAggregator getAggregator() {
+        return aggregator;
+    }
+
+    /** Applies the {@link AppendCommand} from {@code start} to {@code end}; {@code key} is its primary key. */
+    void applyAppend(
+            byte[] payload, int start, int end, WindowOperation key, boolean isLegacy, @Nullable AnswerSink sink) {
         int recordKeyEnd = key.keyOffset + key.keyLength;
-        reader.wrap(payload, recordKeyEnd, end - recordKeyEnd);
-        int flags = reader.readByte();
-        boolean hasTime = (flags & PreparedAppend.FLAG_HAS_TIME) != 0;
-        long logTime = progress.getLogTime();
-        long time = hasTime ? reader.readVarLong() : logTime;
+        append.readHeader(
+                reader.wrap(payload, recordKeyEnd, end - recordKeyEnd),
+                isLegacy,
+                progress.getEntryTime(),
+                progress.getLogTime());
+        ByteWriter record = records.beginRecord(payload, start, recordKeyEnd - start);
+        writeRecordHeader(append, record);
+        record.writeBytes(payload, reader.getOffset(), reader.getRemaining());
+        records.endRecord();
 
-        scratch.clear();
-        EventRecord.writeHeader(hasTime, time, progress.getEpoch(), progress.getOffset(), scratch);
-        scratch.writeBytes(payload, reader.getOffset(), reader.getRemaining());
-        records.putRecord(payload, start, recordKeyEnd - start, scratch.getArray(), scratch.getSize());
-
-        KeyWindows primary = windows.getWindows(key.windowsIndex);
-        int streamId = primary.getDefinition().streamId();
-        FieldValues values = valuesByStream[streamId];
         values.loadFields(payload, reader.getOffset(), reader.getRemaining());
-        boolean excludesCurrent = (flags & PreparedAppend.FLAG_EXCLUDE_CURRENT) != 0;
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
-        if (excludesCurrent) {
-            firstAnswers.storeAnswer(primary, payload, start, key, time);
+        if (append.excludesCurrent()) {
+            firstAnswers.storeAnswer(primary, payload, start, key, append.getTime());
         }
-        aggregator.addEvent(payload, start, key, time, values, answer != null && !excludesCurrent);
-
+        aggregator.addEvent(payload, start, key, append.getTime(), values, answer != null && !append.excludesCurrent());
         if (sink != null && answer != null) {
-            writeAppendAnswer(primary, answer);
+            writeAppendAnswer(answer);
             sink.endAnswer();
         }
     }
 
-    /** Writes the answer for a new event, with the loaded totals of {@code primary}. */
-    void writeAppendAnswer(KeyWindows primary, ByteWriter answer) {
+    /** Replicas whose checkpoints of 0.1.0 differ get the same record for a legacy command, so it has no log time. */
+    void writeRecordHeader(AppendCommand command, ByteWriter record) {
+        long logTime = command.isLegacy() ? EventRecord.NO_LOG_TIME : progress.getLogTime();
+        EventRecord.writeHeader(
+                command.hasExplicitTime(),
+                command.getTime(),
+                progress.getEpoch(),
+                progress.getOffset(),
+                logTime,
+                record);
+    }
+
+    /** Writes the answer for a new event, with the loaded totals of its primary key. */
+    void writeAppendAnswer(ByteWriter answer) {
         progress.writePosition(answer);
         primary.writeTotals(answer.writeVarLong(progress.getLogTime()).writeBoolean(false));
     }
 
+    /** Consumes the part of a {@code CommandType#DUPLICATE} that follows the stream. */
     void writeDuplicateAnswer(ByteReader command, ByteWriter answer) {
-        KeyWindows primary = windows.getWindows(command.readVarInt(), 0);
         int keyOffset = command.getOffset();
         PackedText.skip(command);
         primary.loadTotals(command.getArray(), keyOffset, command.getOffset() - keyOffset, progress.getLogTime());

@@ -68,11 +68,12 @@ public final class SchemaApplier {
     }
 
     /** Applies a {@link CommandType#BACKFILL}. Each column takes only the events that it lacks, so a repeat does nothing. */
-    void applyBackfill(ByteReader command, EventAggregator aggregator) {
+    void applyBackfill(ByteReader command) {
         StreamDefinition stream = windows.getSchema().getStreams().get(command.readVarInt());
         ScanPosition start = ScanPosition.read(command);
         Predicate<Coverage> continuesHere = coverage ->
                 coverage.isBackfilling() && coverage.getScanPosition().hasReached(start);
+        EventAggregator aggregator = new EventAggregator(stream, components);
         FieldValues values = new FieldValues(stream.fields());
         long logTime = progress.getLogTime();
         while (command.readBoolean()) {

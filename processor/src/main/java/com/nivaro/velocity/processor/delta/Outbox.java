@@ -49,19 +49,17 @@ public final class Outbox {
         return sizeBytes;
     }
 
-    /** Queues {@code input} for the partition of the encoded secondary {@code key}. */
-    public void addDelta(ByteWriter key, long sourceOffset, ByteWriter input) {
-        long keyHash = ClusterLayout.hashKey(key.getArray(), 0, key.getSize());
-        enqueueDelta(
-                ClusterLayout.findPartition(keyHash, queues.length),
-                sourceOffset,
-                KeyFingerprints.fromKeyHash(keyHash),
-                input);
+    /** Queues the window input at {@code inputOffset} for the partition of its secondary key. */
+    public void addDelta(
+            byte[] array, int keyOffset, int keyLength, int inputOffset, int inputLength, long sourceOffset) {
+        long keyHash = ClusterLayout.hashKey(array, keyOffset, keyLength);
+        int destination = ClusterLayout.findPartition(keyHash, queues.length);
+        enqueueDelta(destination, sourceOffset, KeyFingerprints.fromKeyHash(keyHash), array, inputOffset, inputLength);
     }
 
     public void broadcastDelta(long sourceOffset, ByteWriter input) {
         for (int destination = 0; destination < queues.length; destination++) {
-            enqueueDelta(destination, sourceOffset, KeyFingerprints.ANY_KEY, input);
+            enqueueDelta(destination, sourceOffset, KeyFingerprints.ANY_KEY, input.getArray(), 0, input.getSize());
         }
     }
 
@@ -113,10 +111,11 @@ public final class Outbox {
         }
     }
 
-    private void enqueueDelta(int destination, long sourceOffset, char keyFingerprint, ByteWriter input) {
-        queues[destination].addDelta(sourceOffset, keyFingerprint, input.getArray(), 0, input.getSize());
+    private void enqueueDelta(
+            int destination, long sourceOffset, char keyFingerprint, byte[] array, int offset, int length) {
+        queues[destination].addDelta(sourceOffset, keyFingerprint, array, offset, length);
         copySequences(destination);
-        sizeBytes += input.getSize();
+        sizeBytes += length;
     }
 
     private void copySequences(int destination) {

@@ -10,8 +10,10 @@ import org.jspecify.annotations.Nullable;
  * {@code docs/protocol.md}. Codes and bodies are stored in the log: to change a body, add a type.
  */
 public enum CommandType {
-    /** A new event: its record key, {@code u8} flags as requested, {@code var} time if flagged, {@code fields} as sent. */
-    APPEND(1),
+    /** A new event; see {@link AppendCommand}. */
+    APPEND(14),
+    /** An {@link #APPEND} in the format of release 0.1.0. */
+    LEGACY_APPEND(1),
     /** A repeated event: {@code var} stream, {@code text} primary key, the original {@code position}. */
     DUPLICATE(2),
     /** A request without effect: {@code u8} error code, {@code string} message. */
@@ -27,7 +29,9 @@ public enum CommandType {
     /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
     TRIM(9),
     /** The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. */
-    DIGEST(10),
+    DIGEST(15),
+    /** A {@link #DIGEST} of release 0.1.0, which computed another hash. It has no effect. */
+    LEGACY_DIGEST(10),
     /** The {@code var} source and {@code var} sequence number up to which deltas were lost here and trimmed there. */
     SKIP_DELTAS(11),
     /** A repeated event with {@code exclude_current}: the whole answer; see {@code FirstAnswers}. */

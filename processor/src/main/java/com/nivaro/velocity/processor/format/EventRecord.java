@@ -8,10 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The value of an event's record: {@code u8} flags, {@code var} time, the {@code position} of its append, the {@code
- * var} conflict time, the mutable {@code fields} that a decision has set, the outcome record of the decision that guarded
- * its append, and last the {@code fields} as sent. The conflict time, the mutable fields and the outcome are present if
+ * signed} difference from the time to the log time of the append, the {@code var} conflict time, the mutable {@code fields} that a decision has set, the outcome record of the decision that guarded
+ * its append, and last the {@code fields} as sent. The log time, the conflict time, the mutable fields and the outcome are present if
  * flagged; the last two each have a {@code var} length.
  *
+ * @param logTime {@link #NO_LOG_TIME} for an event that release 0.1.0 logged
  * @param conflictTime the highest time of this event and of the requests that were refused as conflicts with it. The
  *     record is kept until that time has expired, so such a request can never take effect.
  */
@@ -21,18 +22,26 @@ public record EventRecord(
         long time,
         long epoch,
         long offset,
+        long logTime,
         long conflictTime,
         int mutableFieldsOffset,
         int mutableFieldsLength,
         int outcomeOffset,
         int fieldsOffset) {
+    public static final long NO_LOG_TIME = -1;
+
     private static final int FLAG_EXPLICIT_TIME = 1;
     private static final int FLAG_MUTABLE_FIELDS = 2;
     private static final int FLAG_OUTCOME = 4;
     private static final int FLAG_REJECTED = 8;
     private static final int FLAG_CONFLICT_TIME = 16;
-    private static final int KNOWN_FLAGS =
-            FLAG_EXPLICIT_TIME | FLAG_MUTABLE_FIELDS | FLAG_OUTCOME | FLAG_REJECTED | FLAG_CONFLICT_TIME;
+    private static final int FLAG_LOG_TIME = 32;
+    private static final int KNOWN_FLAGS = FLAG_EXPLICIT_TIME
+            | FLAG_MUTABLE_FIELDS
+            | FLAG_OUTCOME
+            | FLAG_REJECTED
+            | FLAG_CONFLICT_TIME
+            | FLAG_LOG_TIME;
 
     public static EventRecord decode(byte[] value) {
         ByteReader reader = new ByteReader(value);
@@ -43,6 +52,7 @@ public record EventRecord(
         long time = reader.readVarLong();
         long epoch = reader.readVarLong();
         long offset = reader.readVarLong();
+        long logTime = (flags & FLAG_LOG_TIME) != 0 ? time + reader.readSignedVarLong() : NO_LOG_TIME;
         long conflictTime = (flags & FLAG_CONFLICT_TIME) != 0 ? reader.readVarLong() : time;
         int mutableFieldsLength = (flags & FLAG_MUTABLE_FIELDS) != 0 ? reader.readVarInt() : 0;
         int mutableFieldsOffset = reader.skipBytes(mutableFieldsLength);
@@ -53,6 +63,7 @@ public record EventRecord(
                 time,
                 epoch,
                 offset,
+                logTime,
                 conflictTime,
                 mutableFieldsOffset,
                 mutableFieldsLength,
@@ -67,9 +78,11 @@ public record EventRecord(
         return event == null || stream.isExpired(event.time(), horizonTime) ? null : event;
     }
 
-    /** Writes the part of a new record that precedes its fields. */
-    public static void writeHeader(boolean hasExplicitTime, long time, long epoch, long offset, ByteWriter value) {
-        writeHeader(hasExplicitTime ? FLAG_EXPLICIT_TIME : 0, time, epoch, offset, value);
+    /** Writes the part of a new record that precedes its fields. {@code logTime} may be {@link #NO_LOG_TIME}. */
+    public static void writeHeader(
+            boolean hasExplicitTime, long time, long epoch, long offset, long logTime, ByteWriter value) {
+        int flags = (hasExplicitTime ? FLAG_EXPLICIT_TIME : 0) | (logTime == NO_LOG_TIME ? 0 : FLAG_LOG_TIME);
+        writeHeader(flags, time, epoch, offset, logTime, value);
     }
 
     public boolean hasExplicitTime() {
@@ -117,7 +130,7 @@ public record EventRecord(
 
     private byte[] encodeValue(int newFlags, long newConflictTime, byte[] mutableFields, byte @Nullable [] outcome) {
         ByteWriter value = new ByteWriter(256);
-        writeHeader(newFlags, time, epoch, offset, value);
+        writeHeader(newFlags, time, epoch, offset, logTime, value);
         if ((newFlags & FLAG_CONFLICT_TIME) != 0) {
             value.writeVarLong(newConflictTime);
         }
@@ -131,7 +144,10 @@ public record EventRecord(
                 .toByteArray();
     }
 
-    private static void writeHeader(int flags, long time, long epoch, long offset, ByteWriter value) {
+    private static void writeHeader(int flags, long time, long epoch, long offset, long logTime, ByteWriter value) {
         value.writeByte(flags).writeVarLong(time).writeVarLong(epoch).writeVarLong(offset);
+        if ((flags & FLAG_LOG_TIME) != 0) {
+            value.writeSignedVarLong(logTime - time);
+        }
     }
 }

@@ -9,29 +9,29 @@ import java.util.Objects;
 
 /** A reusable view of validated {@code fields}, with defaults filled in. It is valid until its array changes. */
 public final class FieldValues {
-    private static final int ABSENT = -1;
-    private static final int DEFAULT = -2;
 
     private final FieldDefinition[] fields;
     private final long[] numbers;
-    /** The index of each value in the loaded array, or {@link #ABSENT} or {@link #DEFAULT}. */
+    /** The {@link #loadCount} at which each field was last stored, so that a load resets nothing. */
+    private final long[] loadNumbers;
+
+    /** The index of each stored text in the loaded array. */
     private final int[] offsets;
 
     private final int[] textLengths;
     private final ByteReader reader = new ByteReader();
+    private long loadCount = 1;
 
     public FieldValues(List<FieldDefinition> definitions) {
         fields = definitions.toArray(FieldDefinition[]::new);
         numbers = new long[fields.length];
+        loadNumbers = new long[fields.length];
         offsets = new int[fields.length];
         textLengths = new int[fields.length];
     }
 
     public void loadFields(byte[] array, int offset, int length) {
-        for (int id = 0; id < fields.length; id++) {
-            numbers[id] = fields[id].defaultNumber();
-            offsets[id] = fields[id].hasDefault() ? DEFAULT : ABSENT;
-        }
+        loadCount++;
         decodeFields(reader.wrap(array, offset, length));
     }
 
@@ -41,34 +41,39 @@ public final class FieldValues {
     }
 
     public boolean isPresent(int id) {
-        return offsets[id] != ABSENT;
+        return isStored(id) || fields[id].hasDefault();
     }
 
     /** Returns whether the field has a value other than by default. */
     public boolean isStored(int id) {
-        return offsets[id] >= 0;
+        return loadNumbers[id] == loadCount;
     }
 
     /** Returns the value of a field that is not a string, or 0 if it is absent. */
     public long getNumber(int id) {
-        return numbers[id];
+        return isStored(id) ? numbers[id] : fields[id].defaultNumber();
     }
 
     byte[] getTextArray(int id) {
-        return offsets[id] == DEFAULT ? Objects.requireNonNull(fields[id].defaultText()) : reader.getArray();
+        return isStored(id) ? reader.getArray() : Objects.requireNonNull(fields[id].defaultText());
     }
 
     int getTextOffset(int id) {
-        return offsets[id] == DEFAULT ? 0 : offsets[id];
+        return isStored(id) ? offsets[id] : 0;
     }
 
     int getTextLength(int id) {
-        return offsets[id] == DEFAULT ? getTextArray(id).length : textLengths[id];
+        return isStored(id) ? textLengths[id] : getTextArray(id).length;
     }
 
     /** Points {@code text} at a string field that is present, and returns it. */
     public ByteReader openText(int id, ByteReader text) {
         return text.wrap(getTextArray(id), getTextOffset(id), getTextLength(id));
+    }
+
+    /** Writes a string field that is present in the {@code text} encoding. */
+    public void writeText(int id, ByteWriter writer) {
+        writer.writeBytes(getTextArray(id), getTextOffset(id), getTextLength(id));
     }
 
     /** Writes the id and the value of {@code field}, unless it is absent. */
@@ -79,9 +84,9 @@ public final class FieldValues {
         }
         writeHeader(field, writer);
         if (field.isText()) {
-            writer.writeBytes(getTextArray(id), getTextOffset(id), getTextLength(id));
+            writeText(id, writer);
         } else {
-            writer.writeSignedVarLong(numbers[id]);
+            writer.writeSignedVarLong(getNumber(id));
         }
     }
 
@@ -103,10 +108,11 @@ public final class FieldValues {
         while (encoded.hasRemaining()) {
             int header = encoded.readVarInt();
             int id = header >>> 1;
-            offsets[id] = encoded.getOffset();
+            loadNumbers[id] = loadCount;
             if ((header & 1) == 0) {
                 numbers[id] = encoded.readSignedVarLong();
             } else {
+                offsets[id] = encoded.getOffset();
                 PackedText.skip(encoded);
                 textLengths[id] = encoded.getOffset() - offsets[id];
             }

@@ -1,19 +1,24 @@
 package com.nivaro.velocity.processor.format;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.zip.CRC32C;
 
 /**
  * A running hash of every record and window input, in the order of their application. It detects replicas that have
  * diverged. The owner proposes a command before it has applied the commands in front of it, so each digest command
  * takes a sample and carries the sample of an earlier one.
+ *
+ * <p>It mixes in two checksums per entry, which do not depend on how the bytes were divided among calls. Release 0.1.0
+ * computed another hash, and its replicas have checkpoints at different offsets, so the entries before {@link
+ * #startHashing} are left out.
  */
 public final class StateDigest {
-    private static final Hasher64 HASHER = Hashing.komihash5_0();
     private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
+    private final CRC32C recordChecksum = new CRC32C();
+    private final CRC32C inputChecksum = new CRC32C();
+    private boolean isStarted;
     private long value;
     private long sampleOffset;
     private long sampleValue;
@@ -33,8 +38,31 @@ public final class StateDigest {
         return mismatchCount;
     }
 
-    public void addBytes(byte[] array, int offset, int length) {
-        value = Long.rotateLeft(value, 29) * MULTIPLIER + HASHER.hashBytesToLong(array, offset, length);
+    /** Records that the current entry has a command that release 0.1.0 cannot have logged. */
+    public void startHashing() {
+        isStarted = true;
+    }
+
+    public void addRecords(byte[] array, int length) {
+        recordChecksum.update(array, 0, length);
+    }
+
+    public void addInputs(byte[] array, int offset, int length) {
+        inputChecksum.update(array, offset, length);
+    }
+
+    /** Mixes in the bytes that were added since the last call. Every replica must call it at the same offsets. */
+    public void mixChecksums() {
+        long checksums = recordChecksum.getValue() << Integer.SIZE | inputChecksum.getValue();
+        recordChecksum.reset();
+        inputChecksum.reset();
+        if (isStarted && checksums != 0) {
+            mixValue(checksums);
+        }
+    }
+
+    public void mixValue(long input) {
+        value = Long.rotateLeft(value, 29) * MULTIPLIER + input;
     }
 
     public void writeCommand(ByteWriter entry) {
@@ -43,6 +71,8 @@ public final class StateDigest {
     }
 
     public void applyCommand(ByteReader command, long offset) {
+        startHashing();
+        mixChecksums();
         long ownerOffset = command.readVarLong();
         long ownerValue = command.readLong();
         // The offsets differ if another digest command was in flight when the owner proposed this one.
@@ -54,12 +84,22 @@ public final class StateDigest {
     }
 
     public void writeCheckpoint(ByteWriter metadata) {
-        metadata.writeLong(value).writeVarLong(sampleOffset).writeLong(sampleValue);
+        metadata.writeLong(value)
+                .writeVarLong(sampleOffset)
+                .writeLong(sampleValue)
+                .writeBoolean(isStarted);
     }
 
-    public void restoreCheckpoint(ByteReader metadata) {
-        value = metadata.readLong();
-        sampleOffset = metadata.readVarLong();
-        sampleValue = metadata.readLong();
+    /** Reads this section, or skips it in a checkpoint of 0.1.0. */
+    public void restoreCheckpoint(ByteReader metadata, boolean isReleased) {
+        long storedValue = metadata.readLong();
+        long storedSampleOffset = metadata.readVarLong();
+        long storedSampleValue = metadata.readLong();
+        if (!isReleased) {
+            value = storedValue;
+            sampleOffset = storedSampleOffset;
+            sampleValue = storedSampleValue;
+            isStarted = metadata.readBoolean();
+        }
     }
 }

@@ -6,13 +6,13 @@ import com.nivaro.velocity.processor.memory.RawMemory;
 import java.util.Arrays;
 
 /**
- * Append-only off-heap storage of records. A record is a u16 key length, an i32 value length, the key and the value,
+ * Append-only off-heap storage of records. A record is a little-endian u16 key length and i32 value length, the key and the value,
  * at an even offset in one block. Its 32-bit reference is the block index followed by half that offset.
  */
 final class RecordArena {
     static final int MAX_KEY_BYTES = Character.MAX_VALUE;
 
-    private static final int HEADER_BYTES = Character.BYTES + Integer.BYTES;
+    static final int HEADER_BYTES = Character.BYTES + Integer.BYTES;
     private static final int OFFSET_BITS = Integer.numberOfTrailingZeros(BLOCK_BYTES) - 1;
     private static final int MAX_BLOCK_COUNT = 1 << (Integer.SIZE - OFFSET_BITS);
     /** Lets an 8-byte load start anywhere in a key. */
@@ -25,23 +25,25 @@ final class RecordArena {
     private int recordCount;
     private long allocatedBytes;
 
-    /** Copies a record into the arena and returns its reference. */
-    int appendRecord(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
-        int recordBytes = getRecordBytes(keyLength, valueLength);
-        if (recordBytes > remainingBytes) {
-            addBlock(recordBytes);
+    /** Copies the records of {@code batch} from {@code start} to {@code end}, and stores their {@code references}. */
+    void appendRecords(RecordBatch batch, int start, int end, int[] references) {
+        int index = start;
+        while (index < end) {
+            int batchOffset = batch.getOffset(index);
+            if (batch.getOffset(index + 1) - batchOffset > remainingBytes) {
+                addBlock(batch.getOffset(index + 1) - batchOffset);
+            }
+            int blockIndex = blockCount - 1;
+            int blockOffset = blockUsedBytes[blockIndex];
+            for (; index < end && batch.getOffset(index + 1) - batchOffset <= remainingBytes; index++) {
+                references[index - start] = toReference(blockIndex, blockOffset + batch.getOffset(index) - batchOffset);
+            }
+            int length = batch.getOffset(index) - batchOffset;
+            RawMemory.putBytes(blockAddresses[blockIndex] + blockOffset, batch.getArray(), batchOffset, length);
+            blockUsedBytes[blockIndex] += length;
+            remainingBytes -= length;
         }
-        int blockIndex = blockCount - 1;
-        int offset = blockUsedBytes[blockIndex];
-        long address = blockAddresses[blockIndex] + offset;
-        RawMemory.putChar(address, (char) keyLength);
-        RawMemory.putInt(address + Character.BYTES, valueLength);
-        RawMemory.putBytes(address + HEADER_BYTES, key, keyOffset, keyLength);
-        RawMemory.putBytes(address + HEADER_BYTES + keyLength, value, valueOffset, valueLength);
-        blockUsedBytes[blockIndex] = offset + recordBytes;
-        remainingBytes -= recordBytes;
-        recordCount++;
-        return toReference(blockIndex, offset);
+        recordCount += end - start;
     }
 
     /** Returns the reference of every record, in the order of their appends. */

@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor.record;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,46 +10,70 @@ import org.jspecify.annotations.Nullable;
  * <p>One thread calls {@link #put}. After the last put, any number of threads may read until {@link #close}.
  */
 public final class RecordGeneration implements AutoCloseable {
+    /** The number of records whose cache misses overlap. */
+    private static final int GROUP_SIZE = 128;
+
     private final Hasher64 hasher;
     private final RecordArena arena = new RecordArena();
-    private final RecordIndex index = new RecordIndex(arena);
+    private final RecordIndex index;
+    private final int[] hashes = new int[GROUP_SIZE];
+    private final int[] references = new int[GROUP_SIZE];
     private boolean closed;
 
     public RecordGeneration(long hashSeed) {
+        this(hashSeed, 0);
+    }
+
+    /** The index reaches the size for {@code expectedRecordCount} early, while growing it moves few entries. */
+    public RecordGeneration(long hashSeed, int expectedRecordCount) {
         hasher = Hashing.komihash5_0(hashSeed);
+        index = new RecordIndex(arena, expectedRecordCount);
     }
 
     /** Copies a record, which replaces any earlier one with the same key. */
     public void put(byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength) {
+        RecordBatch batch = new RecordBatch();
+        batch.beginRecord(key, keyOffset, keyLength).writeBytes(value, valueOffset, valueLength);
+        batch.endRecord();
+        putAll(batch);
+    }
+
+    /** Puts the records of {@code batch} in their order. */
+    public void putAll(RecordBatch batch) {
         requireOpen();
-        if (keyLength > RecordArena.MAX_KEY_BYTES) {
-            throw new IllegalStateException("keyLength=%s exceeds %s".formatted(keyLength, RecordArena.MAX_KEY_BYTES));
+        for (int start = 0; start < batch.getRecordCount(); start += GROUP_SIZE) {
+            int count = Math.min(GROUP_SIZE, batch.getRecordCount() - start);
+            for (int i = 0; i < count; i++) {
+                int keyOffset = batch.getOffset(start + i) + RecordArena.HEADER_BYTES;
+                hashes[i] = hashKey(batch.getArray(), keyOffset, batch.getKeyLength(start + i));
+            }
+            arena.appendRecords(batch, start, start + count, references);
+            index.addRecords(hashes, references, count);
         }
-        int hash = hashKey(key, keyOffset, keyLength);
-        index.addRecord(hash, arena.appendRecord(key, keyOffset, keyLength, value, valueOffset, valueLength));
     }
 
     /** Returns a copy of the value of {@code key}, or null. */
     public byte @Nullable [] get(byte[] key) {
+        return get(hashKey(key, 0, key.length), key);
+    }
+
+    /** Like {@link #get(byte[])}, with the {@link #hashKey} of any generation that has the same seed. */
+    public byte @Nullable [] get(int hash, byte[] key) {
         requireOpen();
-        long entry = index.findEntry(hashKey(key, 0, key.length), key);
+        long entry = index.findEntry(hash, key);
         return entry == RecordIndex.NO_ENTRY ? null : arena.copyValue((int) entry);
     }
 
-    /** Overlaps the cache misses of later calls to {@link #get}. */
-    public void prefetchKeys(List<byte[]> keys) {
+    /** Overlaps the cache misses of later calls to {@link #get} with the first {@code count} of {@code keyHashes}. */
+    public void prefetchHashes(int[] keyHashes, int count) {
         requireOpen();
-        int[] hashes = new int[keys.size()];
-        for (int i = 0; i < hashes.length; i++) {
-            hashes[i] = hashKey(keys.get(i), 0, keys.get(i).length);
-        }
-        index.prefetchHashes(hashes);
+        index.prefetchHashes(keyHashes, count);
     }
 
-    /** Returns the number of distinct keys. It costs up to 31 lookups. */
+    /** Returns the number of distinct keys. */
     public int getRecordCount() {
         requireOpen();
-        return index.countDistinctKeys();
+        return index.getEntryCount();
     }
 
     /** Returns the off-heap memory in use, which includes replaced records. */
@@ -88,7 +111,7 @@ public final class RecordGeneration implements AutoCloseable {
         }
     }
 
-    private int hashKey(byte[] key, int offset, int length) {
+    public int hashKey(byte[] key, int offset, int length) {
         int hash = (int) hasher.hashBytesToLong(key, offset, length);
         return hash == 0 ? 1 : hash;
     }

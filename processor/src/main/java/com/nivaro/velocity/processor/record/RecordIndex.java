@@ -9,21 +9,24 @@ import java.util.Arrays;
  * An extendible hash index over a {@link RecordArena}. The high bits of a hash select a table of one block, and the
  * low bits a slot in it (linear probing). A full table splits alone, so no insert moves more than one block.
  *
- * <p>An entry is a non-zero 32-bit hash followed by a record reference; zero marks an empty slot. New entries wait in
- * a short queue and are inserted together, which overlaps their cache misses. Lookups modify nothing.
+ * <p>An entry is a non-zero 32-bit hash followed by a record reference; zero marks an empty slot. Lookups modify nothing.
  */
 final class RecordIndex {
     static final long NO_ENTRY = 0;
 
     private static final int SLOT_COUNT = BLOCK_BYTES / Long.BYTES;
     private static final int MAX_TABLE_ENTRY_COUNT = SLOT_COUNT * 5 / 8;
-    private static final int QUEUE_CAPACITY = 32;
+
+    /** The limit of a table that is expected to split anyway. It spreads the splits over the first inserts. */
+    private static final int EARLY_SPLIT_ENTRY_COUNT = 128;
 
     private final RecordArena arena;
-    private final long[] queue = new long[QUEUE_CAPACITY];
-    private int queueSize;
-    /** Indexed by the {@code directoryBits} high bits of a hash; empty until the queue first fills. */
+    private final int expectedPrefixBits;
+    /** Indexed by the {@code directoryBits} high bits of a hash; empty until the first insert. */
     private Table[] directory = {};
+
+    /** The address of each table in {@link #directory}, so that a prefetch depends on no other load from the heap. */
+    private long[] addresses = {};
 
     private int directoryBits;
     private int tableCount;
@@ -45,53 +48,58 @@ final class RecordIndex {
         }
 
         long getEntry(int slot) {
-            return RawMemory.getLong(getSlotAddress(slot));
+            return RawMemory.getLong(getSlotAddress(address, slot));
         }
 
         void setEntry(int slot, long entry) {
-            RawMemory.putLong(getSlotAddress(slot), entry);
-        }
-
-        private long getSlotAddress(int slot) {
-            return address + (long) (slot & (SLOT_COUNT - 1)) * Long.BYTES;
+            RawMemory.putLong(getSlotAddress(address, slot), entry);
         }
     }
 
-    RecordIndex(RecordArena arena) {
+    RecordIndex(RecordArena arena, int expectedEntryCount) {
         this.arena = arena;
+        expectedPrefixBits = Integer.SIZE - Integer.numberOfLeadingZeros(expectedEntryCount / MAX_TABLE_ENTRY_COUNT);
     }
 
-    /** Adds a record, which supersedes any earlier one with the same key. {@code hash} must not be zero. */
-    void addRecord(int hash, int reference) {
-        queue[queueSize++] = (long) hash << Integer.SIZE | Integer.toUnsignedLong(reference);
-        if (queueSize == QUEUE_CAPACITY) {
-            drainQueue();
+    /** Adds {@code count} records, each of which supersedes any earlier one with the same key. No hash may be zero. */
+    void addRecords(int[] hashes, int[] references, int count) {
+        if (tableCount == 0) {
+            directory = new Table[] {new Table(0)};
+            addresses = new long[] {directory[0].address};
+            tableCount = 1;
+        }
+        prefetchHashes(hashes, count);
+        for (int i = 0; i < count; i++) {
+            insertEntry((long) hashes[i] << Integer.SIZE | Integer.toUnsignedLong(references[i]));
         }
     }
 
     /** Returns the newest entry for {@code key}, whose low 32 bits are the record reference, or {@link #NO_ENTRY}. */
     long findEntry(int hash, byte[] key) {
-        return findEntry(hash, key, queueSize);
+        if (tableCount == 0) {
+            return NO_ENTRY;
+        }
+        long tableAddress = addresses[getDirectoryIndex(hash)];
+        for (int slot = hash; ; slot++) {
+            long entry = RawMemory.getLong(getSlotAddress(tableAddress, slot));
+            if (entry == NO_ENTRY || (getHash(entry) == hash && arena.hasKey((int) entry, key))) {
+                return entry;
+            }
+        }
     }
 
-    void prefetchHashes(int[] hashes) {
+    void prefetchHashes(int[] hashes, int count) {
         if (tableCount > 0) {
             long sink = 0;
-            for (int hash : hashes) {
-                sink += getTable(hash).getEntry(hash);
+            for (int i = 0; i < count; i++) {
+                sink += RawMemory.getLong(getSlotAddress(addresses[getDirectoryIndex(hashes[i])], hashes[i]));
             }
             prefetchSink = sink;
         }
     }
 
-    int countDistinctKeys() {
-        int count = entryCount;
-        for (int i = 0; i < queueSize; i++) {
-            if (findEntry(getHash(queue[i]), arena.copyKey((int) queue[i]), i) == NO_ENTRY) {
-                count++;
-            }
-        }
-        return count;
+    int getEntryCount() {
+        return entryCount;
     }
 
     long getAllocatedBytes() {
@@ -103,42 +111,8 @@ final class RecordIndex {
             BlockPool.releaseBlock(directory[i].address, BLOCK_BYTES);
         }
         directory = new Table[0];
+        addresses = new long[0];
         tableCount = 0;
-    }
-
-    /** Searches the first {@code queueLimit} queued entries, then the tables. */
-    private long findEntry(int hash, byte[] key, int queueLimit) {
-        for (int i = queueLimit - 1; i >= 0; i--) {
-            if (getHash(queue[i]) == hash && arena.hasKey((int) queue[i], key)) {
-                return queue[i];
-            }
-        }
-        if (tableCount == 0) {
-            return NO_ENTRY;
-        }
-        Table table = getTable(hash);
-        for (int slot = hash; ; slot++) {
-            long entry = table.getEntry(slot);
-            if (entry == NO_ENTRY || (getHash(entry) == hash && arena.hasKey((int) entry, key))) {
-                return entry;
-            }
-        }
-    }
-
-    private void drainQueue() {
-        if (tableCount == 0) {
-            directory = new Table[] {new Table(0)};
-            tableCount = 1;
-        }
-        long sink = 0;
-        for (long entry : queue) {
-            sink += getTable(getHash(entry)).getEntry(getHash(entry));
-        }
-        prefetchSink = sink;
-        for (long entry : queue) {
-            insertEntry(entry);
-        }
-        queueSize = 0;
     }
 
     private void insertEntry(long entry) {
@@ -153,7 +127,8 @@ final class RecordIndex {
         }
         table.setEntry(slot, entry);
         entryCount++;
-        if (++table.entryCount >= MAX_TABLE_ENTRY_COUNT) {
+        if (++table.entryCount
+                >= (table.prefixBits < expectedPrefixBits ? EARLY_SPLIT_ENTRY_COUNT : MAX_TABLE_ENTRY_COUNT)) {
             splitTable(table, hash);
         }
     }
@@ -163,12 +138,17 @@ final class RecordIndex {
             Table[] previous = directory;
             directory = new Table[previous.length * 2];
             Arrays.setAll(directory, i -> previous[i / 2]);
+            addresses =
+                    Arrays.stream(directory).mapToLong(member -> member.address).toArray();
             directoryBits++;
         }
         int halfLength = 1 << (directoryBits - table.prefixBits - 1);
         int start = getDirectoryIndex(hash) & -(2 * halfLength);
         Arrays.fill(directory, start, start + halfLength, new Table(table.prefixBits + 1));
         Arrays.fill(directory, start + halfLength, start + 2 * halfLength, new Table(table.prefixBits + 1));
+        for (int i = start; i < start + 2 * halfLength; i++) {
+            addresses[i] = directory[i].address;
+        }
         tableCount++;
         for (int sourceSlot = 0; sourceSlot < SLOT_COUNT; sourceSlot++) {
             long entry = table.getEntry(sourceSlot);
@@ -195,5 +175,9 @@ final class RecordIndex {
 
     private static int getHash(long entry) {
         return (int) (entry >>> Integer.SIZE);
+    }
+
+    private static long getSlotAddress(long tableAddress, int slot) {
+        return tableAddress + (long) (slot & (SLOT_COUNT - 1)) * Long.BYTES;
     }
 }

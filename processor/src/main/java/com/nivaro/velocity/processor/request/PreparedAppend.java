@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.AppendCommand;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
@@ -31,11 +32,8 @@ public record PreparedAppend(
         boolean excludesCurrent,
         RetentionHorizon horizon)
         implements PreparedWrite {
-    // The flags of the logged command.
-    public static final int FLAG_HAS_TIME = 1;
-    public static final int FLAG_EXCLUDE_CURRENT = 2;
 
-    static final long NO_TIME = -1;
+    static final long NO_TIME = AppendCommand.NO_TIME;
     public static final String CONFLICT_MESSAGE =
             "an event with this key and id has other fields, another time or another decision";
 
@@ -65,7 +63,7 @@ public record PreparedAppend(
         String violation = findViolation(StreamDefinition.NO_DECISION, timeMillis);
         if (violation == null) {
             int prefixOffset = CommandType.APPEND.beginCommand(entry);
-            SizePrefix.endContent(writeAppendBody(entry), prefixOffset);
+            SizePrefix.endContent(writeAppendBody(timeMillis, entry), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
         }
@@ -115,13 +113,9 @@ public record PreparedAppend(
         return time > timeMillis + Limits.MAX_FUTURE_MILLIS ? FUTURE_MESSAGE : null;
     }
 
-    ByteWriter writeAppendBody(ByteWriter entry) {
-        entry.writeBytes(recordKey)
-                .writeByte((time != NO_TIME ? FLAG_HAS_TIME : 0) | (excludesCurrent ? FLAG_EXCLUDE_CURRENT : 0));
-        if (time != NO_TIME) {
-            entry.writeVarLong(time);
-        }
-        return entry.writeBytes(fields);
+    ByteWriter writeAppendBody(long entryTime, ByteWriter entry) {
+        return AppendCommand.writeHeader(time, excludesCurrent, entryTime, entry.writeBytes(recordKey))
+                .writeBytes(fields);
     }
 
     private boolean repeatsRequest(EventRecord original, @Nullable DecisionBody guard) {

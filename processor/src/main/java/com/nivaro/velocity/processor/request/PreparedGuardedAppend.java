@@ -46,7 +46,7 @@ record PreparedGuardedAppend(
             int prefixOffset = CommandType.GUARDED_APPEND.beginCommand(entry);
             KeyStateUpdates.writeSnapshot(
                     append.stream(), false, progress, stored, entry.writeSizedBytes(body.array()));
-            SizePrefix.endContent(append.writeAppendBody(entry), prefixOffset);
+            SizePrefix.endContent(append.writeAppendBody(timeMillis, entry), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
         }

@@ -11,6 +11,7 @@ public final class ApplyProgress {
     private long epoch;
     private long offset;
     private long logTime;
+    private long entryTime;
 
     public long getEpoch() {
         return epoch;
@@ -24,7 +25,13 @@ public final class ApplyProgress {
         return logTime;
     }
 
-    public void advanceLogTime(long entryTime) {
+    /** Returns the time that the entry being applied carries, which can be earlier than the log time. */
+    public long getEntryTime() {
+        return entryTime;
+    }
+
+    public void advanceLogTime(long timeOfEntry) {
+        entryTime = timeOfEntry;
         logTime = Math.max(logTime, entryTime);
         horizon.advanceTo(logTime);
     }

@@ -45,7 +45,6 @@ public final class FirstAnswers {
     private final ApplyProgress progress;
     private final RecentRecords records;
     private final ByteWriter key = new ByteWriter();
-    private final ByteWriter value = new ByteWriter();
 
     public FirstAnswers(ApplyProgress progress, RecentRecords records) {
         this.progress = progress;
@@ -77,9 +76,9 @@ public final class FirstAnswers {
         primary.loadTotals(array, primaryKey.keyOffset, primaryKey.keyLength, progress.getLogTime());
         key.clear();
         RecordKeys.writeAnswerKey(array, eventKeyOffset, primaryKey.keyOffset + primaryKey.keyLength, key);
-        value.clear();
+        ByteWriter value = records.beginRecord(key.getArray(), 0, key.getSize());
         progress.writePosition(value.writeByte(VERSION).writeVarLong(eventTime));
         primary.writeTotals(value.writeVarLong(progress.getLogTime()));
-        records.putDerivedRecord(key, value);
+        records.endRecord();
     }
 }

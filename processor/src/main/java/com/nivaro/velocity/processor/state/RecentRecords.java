@@ -1,15 +1,23 @@
 package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.processor.record.RecordBatch;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The records that no completed checkpoint holds: the active generation, and the frozen one that is being written. */
+/**
+ * The records that no completed checkpoint holds: the active generation, and the frozen one that is being written. A
+ * put takes effect with the next {@link #flushRecords}.
+ */
 public final class RecentRecords implements AutoCloseable {
+    private static final int MAX_BATCH_BYTES = 16 * 1024;
+
     private final long hashSeed;
     private final StateDigest digest;
+    private final RecordBatch batch = new RecordBatch();
+    private int[] lookupHashes = {};
     private RecordGeneration active;
     private @Nullable RecordGeneration frozen;
     private long activeBytes;
@@ -22,31 +30,51 @@ public final class RecentRecords implements AutoCloseable {
     }
 
     public void putRecord(byte[] key, byte[] value) {
-        putRecord(key, 0, key.length, value, value.length);
+        beginRecord(key, 0, key.length).writeBytes(value);
+        endRecord();
     }
 
-    public void putRecord(byte[] key, int keyOffset, int keyLength, byte[] value, int valueLength) {
-        active.put(key, keyOffset, keyLength, value, 0, valueLength);
-        activeBytes += keyLength + valueLength;
-        digest.addBytes(key, keyOffset, keyLength);
-        digest.addBytes(value, 0, valueLength);
+    /** Starts a put, and returns the writer to which the caller adds the value before {@link #endRecord}. */
+    public ByteWriter beginRecord(byte[] key, int keyOffset, int keyLength) {
+        return batch.beginRecord(key, keyOffset, keyLength);
     }
 
-    /** Puts a record that no command reads. It is not in the digest, because 0.1.0 applied the same log without it. */
-    void putDerivedRecord(ByteWriter key, ByteWriter value) {
-        active.put(key.getArray(), 0, key.getSize(), value.getArray(), 0, value.getSize());
-        activeBytes += key.getSize() + value.getSize();
+    public void endRecord() {
+        batch.endRecord();
+        if (batch.getSizeBytes() >= MAX_BATCH_BYTES) {
+            flushRecords();
+        }
+    }
+
+    public void flushRecords() {
+        if (batch.getSizeBytes() > 0) {
+            digest.addRecords(batch.getArray(), batch.getSizeBytes());
+            active.putAll(batch);
+            activeBytes += batch.getSizeBytes();
+            batch.clear();
+        }
     }
 
     public byte @Nullable [] findRecord(byte[] key) {
-        byte[] value = active.get(key);
-        return value != null || frozen == null ? value : frozen.get(key);
+        return findRecord(active.hashKey(key, 0, key.length), key);
     }
 
-    public void prefetchRecords(List<byte[]> keys) {
-        active.prefetchKeys(keys);
+    /** Stores the value of each key, or null, at its index in {@code values}. The cache misses overlap. */
+    public void findRecords(List<byte[]> keys, byte[] @Nullable [] values) {
+        int count = keys.size();
+        if (lookupHashes.length < count) {
+            lookupHashes = new int[2 * count];
+        }
+        for (int index = 0; index < count; index++) {
+            byte[] key = keys.get(index);
+            lookupHashes[index] = active.hashKey(key, 0, key.length);
+        }
+        active.prefetchHashes(lookupHashes, count);
         if (frozen != null) {
-            frozen.prefetchKeys(keys);
+            frozen.prefetchHashes(lookupHashes, count);
+        }
+        for (int index = 0; index < count; index++) {
+            values[index] = findRecord(lookupHashes[index], keys.get(index));
         }
     }
 
@@ -54,7 +82,7 @@ public final class RecentRecords implements AutoCloseable {
         if (frozen != null) {
             throw new IllegalStateException("the previous checkpoint has not completed");
         }
-        RecordGeneration next = new RecordGeneration(hashSeed);
+        RecordGeneration next = new RecordGeneration(hashSeed, active.getRecordCount());
         frozen = active;
         active = next;
         activeBytes = 0;
@@ -74,7 +102,7 @@ public final class RecentRecords implements AutoCloseable {
         return releasedGenerationCount;
     }
 
-    /** Returns the size of the keys and values put since the last freeze. */
+    /** Returns the size of the records put since the last freeze. */
     public long getActiveBytes() {
         return activeBytes;
     }
@@ -85,5 +113,10 @@ public final class RecentRecords implements AutoCloseable {
         if (frozen != null) {
             releaseFrozenGeneration();
         }
+    }
+
+    private byte @Nullable [] findRecord(int hash, byte[] key) {
+        byte[] value = active.get(hash, key);
+        return value != null || frozen == null ? value : frozen.get(hash, key);
     }
 }

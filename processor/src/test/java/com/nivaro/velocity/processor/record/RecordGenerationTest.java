@@ -73,6 +73,29 @@ class RecordGenerationTest {
         assertThatIllegalStateException().isThrownBy(cursor::moveToNext);
     }
 
+    @Test
+    void putsBatchesAcrossBlocksIntoAnIndexThatExpectsMoreOrFewerRecords() {
+        for (int expectedRecordCount : new int[] {0, 10_000, 1_000_000}) {
+            Map<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
+            RecordBatch batch = new RecordBatch();
+            try (var generation = new RecordGeneration(1, expectedRecordCount)) {
+                for (int batchIndex = 0; batchIndex < 100; batchIndex++) {
+                    batch.clear();
+                    for (int remainingCount = random.nextInt(1000); remainingCount > 0; remainingCount--) {
+                        byte[] key = createBytes(1 + random.nextInt(6));
+                        byte[] value = createBytes(random.nextInt(2000) == 0 ? 40_000 : random.nextInt(60));
+                        batch.beginRecord(key, 0, key.length).writeBytes(value);
+                        batch.endRecord();
+                        expected.put(key, value);
+                    }
+                    generation.putAll(batch);
+                }
+                assertThat(generation.getRecordCount()).isEqualTo(expected.size());
+                expected.forEach((key, value) -> assertArrayEquals(value, generation.get(key)));
+            }
+        }
+    }
+
     private void assertMatchesSortedMap(int putCount, IntFunction<byte[]> keys, IntFunction<byte[]> values) {
         Map<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
         List<Map.Entry<byte[], byte[]>> expectedPuts = new ArrayList<>();

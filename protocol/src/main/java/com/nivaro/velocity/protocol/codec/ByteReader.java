@@ -99,7 +99,7 @@ public final class ByteReader {
     /** Reads an unsigned LEB128 integer. Only the shortest form is valid, so equal values have equal bytes. */
     public long readVarLong() {
         int first = readByte();
-        return first < 0x80 ? first : readContinuationBytes(first & 0x7F);
+        return first < 0x80 ? first : readWord();
     }
 
     /** Reads an unsigned LEB128 integer of at most 62 bits, which leaves room for arithmetic without overflow. */
@@ -170,9 +170,26 @@ public final class ByteReader {
         }
     }
 
-    private long readContinuationBytes(long lowBits) {
+    /** Reads the integer that starts with the byte just read, at once if it is valid and within one word of the array. */
+    private long readWord() {
+        int start = offset - 1;
+        if (start <= array.length - Long.BYTES) {
+            long word = LittleEndian.getLong(array, start);
+            long endBits = ~word & VarWords.CONTINUATION_BITS;
+            long content = word & (endBits ^ (endBits - 1));
+            int lastBit = Long.numberOfTrailingZeros(endBits);
+            int end = start + (lastBit >>> 3) + 1;
+            if (endBits != 0 && end <= limit && content >>> (lastBit - 7) != 0) {
+                offset = end;
+                return VarWords.joinGroups(content);
+            }
+        }
+        return readContinuationBytes();
+    }
+
+    private long readContinuationBytes() {
         byte[] bytes = array;
-        long value = lowBits;
+        long value = bytes[offset - 1] & 0x7F;
         int index = offset;
         int shift = 0;
         int next;

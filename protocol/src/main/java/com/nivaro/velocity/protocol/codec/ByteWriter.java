@@ -81,17 +81,14 @@ public final class ByteWriter {
         return this;
     }
 
-    /** Writes {@code value} as an unsigned LEB128 integer. */
+    /** Writes {@code value} as an unsigned LEB128 integer. It may change up to 7 bytes of the array beyond the size. */
     public ByteWriter writeVarLong(long value) {
         ensureCapacity(MAX_VARLONG_BYTES);
-        byte[] target = array;
-        int offset = size;
-        while ((value & ~0x7FL) != 0) {
-            target[offset++] = (byte) (value | 0x80);
-            value >>>= 7;
+        if ((value & ~0x7FL) == 0) {
+            array[size++] = (byte) value;
+        } else {
+            writeWord(value);
         }
-        target[offset++] = (byte) value;
-        size = offset;
         return this;
     }
 
@@ -136,9 +133,29 @@ public final class ByteWriter {
         LittleEndian.putInt(array, prefixOffset, size - prefixOffset - Integer.BYTES);
     }
 
+    private void writeWord(long value) {
+        long groups = VarWords.splitGroups(value);
+        long remainder = value >>> VarWords.MAX_VALUE_BITS;
+        if (remainder != 0) {
+            writeLong(groups | VarWords.CONTINUATION_BITS);
+            array[size++] = (byte) remainder;
+            if (value < 0) {
+                array[size++] = 1;
+            }
+            return;
+        }
+        int lastByteBit = (Long.SIZE - 1 - Long.numberOfLeadingZeros(groups)) & -Byte.SIZE;
+        LittleEndian.putLong(array, size, groups | (VarWords.CONTINUATION_BITS & ((1L << lastByteBit) - 1)));
+        size += (lastByteBit >>> 3) + 1;
+    }
+
     private void ensureCapacity(int length) {
         if (length > array.length - size) {
-            array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
+            growArray(length);
         }
+    }
+
+    private void growArray(int length) {
+        array = Arrays.copyOf(array, Math.max(Math.addExact(size, length), array.length * 2));
     }
 }

@@ -18,8 +18,7 @@ public final class Divergences implements ShardObserver {
     /** Makes the replica's digest differ from all others, as a flipped bit in its memory would. */
     public void injectDivergence(int nodeId, int partition) {
         injectedPartitions.add(partition);
-        Objects.requireNonNull(digests.get(new ReplicaId(nodeId, partition)))
-                .addBytes(new byte[] {(byte) nodeId}, 0, 1);
+        Objects.requireNonNull(digests.get(new ReplicaId(nodeId, partition))).mixValue(nodeId + 1L);
     }
 
     @Override

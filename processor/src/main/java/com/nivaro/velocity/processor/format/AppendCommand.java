@@ -1,0 +1,56 @@
+package com.nivaro.velocity.processor.format;
+
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/**
+ * The body of a {@link CommandType#APPEND}, and a reusable view of its time and flags. The body is the event's record
+ * key, {@code signed} (time × 4 + flags) and the {@code fields} as sent. That time is relative to the time of the entry.
+ * Release 0.1.0 logged the record key, {@code u8} flags, the absolute {@code var} time if flagged, and the fields.
+ */
+public final class AppendCommand {
+    public static final long NO_TIME = -1;
+    private static final int FLAG_HAS_TIME = 1;
+    private static final int FLAG_EXCLUDE_CURRENT = 2;
+    private static final int FLAG_BITS = 2;
+
+    private int flags;
+    private long time;
+    private boolean isLegacy;
+
+    /** Writes the part of a body between the record key and the fields. {@code time} may be {@link #NO_TIME}. */
+    public static ByteWriter writeHeader(long time, boolean excludesCurrent, long entryTime, ByteWriter entry) {
+        long timeBits = time == NO_TIME ? 0 : (time - entryTime) << FLAG_BITS | FLAG_HAS_TIME;
+        return entry.writeSignedVarLong(timeBits | (excludesCurrent ? FLAG_EXCLUDE_CURRENT : 0));
+    }
+
+    /** Advances {@code body} from the end of the record key to the fields. An event without a time gets {@code logTime}. */
+    public void readHeader(ByteReader body, boolean isLegacyCommand, long entryTime, long logTime) {
+        isLegacy = isLegacyCommand;
+        if (isLegacyCommand) {
+            flags = body.readByte();
+            time = hasExplicitTime() ? body.readVarLong() : logTime;
+        } else {
+            long header = body.readSignedVarLong();
+            flags = (int) header;
+            time = hasExplicitTime() ? entryTime + (header >> FLAG_BITS) : logTime;
+        }
+    }
+
+    public long getTime() {
+        return time;
+    }
+
+    public boolean hasExplicitTime() {
+        return (flags & FLAG_HAS_TIME) != 0;
+    }
+
+    /** Returns whether the answer has the aggregates from before the event. */
+    public boolean excludesCurrent() {
+        return (flags & FLAG_EXCLUDE_CURRENT) != 0;
+    }
+
+    public boolean isLegacy() {
+        return isLegacy;
+    }
+}
