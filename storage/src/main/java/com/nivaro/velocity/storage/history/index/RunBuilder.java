@@ -48,10 +48,13 @@ public final class RunBuilder implements AutoCloseable {
 
     /** Adds keys in any order. A later version of a key must not have a lower {@code address}. */
     public void addKey(byte[] array, int offset, int length, long address) {
-        addEntry(
-                getFingerprinter().computeFingerprint(array, offset, length),
-                Fingerprinter.findIdTime(array, offset, length),
-                address);
+        addEntry(registerKey(array, offset, length), address);
+    }
+
+    /** The first half of {@link #addKey}, for a key whose address is not known yet. Returns its fingerprint. */
+    public long registerKey(byte[] array, int offset, int length) {
+        registerIdTime(Fingerprinter.findIdTime(array, offset, length));
+        return getFingerprinter().computeFingerprint(array, offset, length);
     }
 
     public int getEntryCount() {
@@ -68,15 +71,20 @@ public final class RunBuilder implements AutoCloseable {
         entryCount = 0;
     }
 
-    void addEntry(long fingerprint, long idTime, long address) {
-        if (address >>> 62 != 0) {
-            throw new IllegalArgumentException("address=%s is outside [0, 2^62)".formatted(address));
+    void registerIdTime(long idTime) {
+        idRanges.addIdTime(idTime);
+    }
+
+    /** {@code fingerprint} must be a result of {@link #registerKey} since the last {@link #reset}. */
+    public void addEntry(long fingerprint, long address) {
+        if (address >>> 62 != 0 || fingerprint >>> Fingerprinter.BITS != 0) {
+            throw new IllegalArgumentException(
+                    "fingerprint=%s or address=%s is out of range".formatted(fingerprint, address));
         }
         if (entryCount == capacity) {
             growMemory();
         }
         putEntry(entryCount++, fingerprint, address);
-        idRanges.addIdTime(idTime);
         OpenExtent extent =
                 extents.computeIfAbsent(address >>> AddressTable.SEGMENT_SHIFT, (long _) -> new OpenExtent());
         extent.firstAddress = Math.min(extent.firstAddress, address);

@@ -61,9 +61,14 @@ final class IndexFixture implements AutoCloseable {
     /** Adds a run of the test keys from {@code firstNumber}, whose addresses are their numbers divided by 128. */
     void addRun(long firstNumber, int count) throws IOException {
         for (long number = firstNumber; number < firstNumber + count; number++) {
-            builder.addEntry(createFingerprint(number), Fingerprinter.NO_ID_TIME, number / 128);
+            addEntry(createFingerprint(number), Fingerprinter.NO_ID_TIME, number / 128);
         }
         commitRun();
+    }
+
+    void addEntry(long fingerprint, long idTime, long address) {
+        builder.registerIdTime(idTime);
+        builder.addEntry(fingerprint, address);
     }
 
     void commitRun() throws IOException {

@@ -94,7 +94,7 @@ final class RunIndexModelTest {
             addressesByFingerprint
                     .computeIfAbsent(fingerprint, _ -> new ArrayList<>())
                     .add(address);
-            fixture.builder.addEntry(fingerprint, getIdTime(fingerprint), address);
+            fixture.addEntry(fingerprint, getIdTime(fingerprint), address);
         }
         fixture.commitRun();
     }
