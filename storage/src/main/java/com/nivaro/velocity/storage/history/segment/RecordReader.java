@@ -1,0 +1,110 @@
+package com.nivaro.velocity.storage.history.segment;
+
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.block.Block;
+import com.nivaro.velocity.storage.history.segment.block.BlockSearch;
+import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
+import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
+import com.nivaro.velocity.storage.history.segment.row.KeyProbe;
+import java.io.IOException;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the records of one {@link SegmentState}. Not thread-safe. */
+final class RecordReader {
+    private final StoreContext context;
+    private final SegmentState state;
+    private final ByteWriter record = new ByteWriter();
+
+    RecordReader(StoreContext context, SegmentState state) {
+        this.context = context;
+        this.state = state;
+    }
+
+    byte @Nullable [] findValue(Segment segment, int pageIndex, byte[] key) throws IOException {
+        KeyProbe probe = new KeyProbe(key);
+        // A feed is read in ranges, whose records share blocks.
+        Block block = probe.isFeedKey()
+                ? context.blocks().readCachedBlock(segment.file(), pageIndex)
+                : context.blocks().readBlock(segment.file(), pageIndex);
+        try (TextSource texts = context.openTexts(state, segment)) {
+            for (GroupDecoder group :
+                    GroupDecoder.openGroups(block.openContent(), texts).reversed()) {
+                byte[] value = group.findValue(probe);
+                if (value != null) {
+                    return value;
+                }
+            }
+            return null;
+        } catch (MalformedDataException defect) {
+            throw context.blocks().createDamageError(segment.file(), pageIndex, String.valueOf(defect.getMessage()));
+        }
+    }
+
+    /** Visits the first versions of events from {@code fromOffset}, and returns whether the visitor asks for more. */
+    boolean scanEvents(Segment segment, long fromOffset, RecordVisitor visitor) throws IOException {
+        int firstPage = 0;
+        if (fromOffset > segment.startOffset() && segment.file().getEndPage() > 0) {
+            firstPage = BlockSearch.findBlock(
+                            context.blocks(),
+                            segment.file(),
+                            fromOffset,
+                            segment.startOffset(),
+                            segment.endOffset(),
+                            Block::sortKey)
+                    .pageIndex();
+        }
+        return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (address, group) -> {
+            if (group.hasFirstVersions()) {
+                group.prefetchTexts();
+                for (int row = 0; row < group.getRowCount(); row++) {
+                    if (group.getOffset(row) >= fromOffset && !visitRow(address, group, row, false, visitor)) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        });
+    }
+
+    /** Visits every record, and returns whether the visitor asks for more. */
+    boolean scanSegment(Segment segment, RecordVisitor visitor, Pacer pacer) throws IOException {
+        return visitGroups(segment, 0, pacer, (address, group) -> {
+            group.prefetchTexts();
+            for (int row = 0; row < group.getRowCount(); row++) {
+                if (!visitRow(address, group, row, false, visitor)
+                        || (group.hasFeedRecord(row) && !visitRow(address, group, row, true, visitor))) {
+                    return false;
+                }
+            }
+            return true;
+        });
+    }
+
+    boolean visitRow(long address, GroupDecoder group, int row, boolean isFeedRecord, RecordVisitor visitor)
+            throws IOException {
+        record.clear();
+        group.writeKey(row, isFeedRecord, record);
+        int keyLength = record.getSize();
+        group.writeValue(row, isFeedRecord, record);
+        return visitor.visitRecord(address, record.getArray(), keyLength, record.getSize() - keyLength);
+    }
+
+    private boolean visitGroups(Segment segment, int firstPage, Pacer pacer, GroupVisitor visitor) throws IOException {
+        try (TextSource texts = context.loadTexts(state, segment, pacer)) {
+            return context.blocks().visitBlocks(segment.file(), firstPage, pacer, block -> {
+                for (GroupDecoder group : GroupDecoder.openGroups(block.openContent(), texts)) {
+                    if (!visitor.visitGroup(BlockAddress.create(segment.id(), block.pageIndex()), group)) {
+                        return false;
+                    }
+                }
+                return true;
+            });
+        }
+    }
+
+    private interface GroupVisitor {
+        boolean visitGroup(long address, GroupDecoder group) throws IOException;
+    }
+}

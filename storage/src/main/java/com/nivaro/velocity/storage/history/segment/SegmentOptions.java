@@ -1,0 +1,29 @@
+package com.nivaro.velocity.storage.history.segment;
+
+/**
+ * The bounds of one partition's {@link SegmentStore}.
+ *
+ * @param maxSegmentPages the number of 4 KiB pages at which a segment is sealed
+ * @param maxDictionaryBytes the memory of the dictionaries that are written, about 40 bytes for each card. Above it, the
+ *     largest one is retired and starts again.
+ * @param maxOpenFiles the number of files that stay open for lookups
+ */
+public record SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int maxOpenFiles) {
+    /** Leaves addresses for the rows that are buffered when a segment becomes full. */
+    private static final int MAX_SEGMENT_PAGES = (1 << BlockAddress.PAGE_BITS) - 4096;
+
+    /** Segments of 256 MiB, because an incremental backup copies each open file again. */
+    public static final SegmentOptions DEFAULT = new SegmentOptions(1 << 16, 192L << 20, 64);
+
+    public SegmentOptions {
+        if (maxSegmentPages < 1 || maxSegmentPages > MAX_SEGMENT_PAGES || maxDictionaryBytes < 1 || maxOpenFiles < 1) {
+            throw new IllegalArgumentException(
+                    "maxSegmentPages=%s, maxDictionaryBytes=%s or maxOpenFiles=%s is out of range"
+                            .formatted(maxSegmentPages, maxDictionaryBytes, maxOpenFiles));
+        }
+    }
+
+    public SegmentOptions withMaxDictionaryBytes(long newMaxBytes) {
+        return new SegmentOptions(maxSegmentPages, newMaxBytes, maxOpenFiles);
+    }
+}

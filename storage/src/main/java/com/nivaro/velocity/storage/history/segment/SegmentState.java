@@ -1,0 +1,137 @@
+package com.nivaro.velocity.storage.history.segment;
+
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.history.segment.block.BlockFile;
+import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments and dictionaries of a partition, by rising id, as the manifest stores them. Immutable.
+ *
+ * @param nextFileId exceeds the id of every file that has been committed
+ * @param endOffsets the log offset after each stream's newest event, even if its segment has been dropped
+ */
+public record SegmentState(
+        long nextFileId, List<Segment> segments, List<DictionaryState> dictionaries, Map<Integer, Long> endOffsets) {
+    public static final SegmentState EMPTY = new SegmentState(1, List.of(), List.of(), Map.of());
+
+    private static final int VERSION = 1;
+
+    public SegmentState {
+        segments = List.copyOf(segments);
+        dictionaries = List.copyOf(dictionaries);
+        endOffsets = Collections.unmodifiableMap(new TreeMap<>(endOffsets));
+    }
+
+    /** Throws {@link MalformedDataException} for invalid bytes. */
+    public static SegmentState read(ByteReader reader) {
+        int version = reader.readByte();
+        if (version != VERSION) {
+            throw new MalformedDataException("the segments have format version=%s, but this release reads version=%s"
+                    .formatted(version, VERSION));
+        }
+        long nextFileId = reader.readCounter();
+        List<Segment> segments = reader.readList(Segment::read);
+        List<DictionaryState> dictionaries = reader.readList(DictionaryState::read);
+        Map<Integer, Long> endOffsets = new HashMap<>();
+        for (int count = reader.readCount(); count > 0; count--) {
+            endOffsets.put(reader.readVarInt(), reader.readVarLong());
+        }
+        SegmentState state = new SegmentState(nextFileId, segments, dictionaries, endOffsets);
+        state.requireConsistency();
+        return state;
+    }
+
+    public void write(ByteWriter writer) {
+        writer.writeByte(VERSION)
+                .writeVarLong(nextFileId)
+                .writeList(segments, Segment::write)
+                .writeList(dictionaries, DictionaryState::write)
+                .writeVarLong(endOffsets.size());
+        endOffsets.forEach((streamId, offset) -> writer.writeVarLong(streamId).writeVarLong(offset));
+    }
+
+    public @Nullable Segment findSegment(long id) {
+        return findById(segments, Segment::id, id);
+    }
+
+    public boolean isLive(long address) {
+        Segment segment = findSegment(BlockAddress.getSegmentId(address));
+        return segment != null
+                && BlockAddress.getPageIndex(address) < segment.file().getEndPage();
+    }
+
+    /** Returns whether the segment of {@code address} has been dropped. That is false for a segment of a later state. */
+    public boolean isDropped(long address) {
+        long id = BlockAddress.getSegmentId(address);
+        return id < nextFileId && findSegment(id) == null;
+    }
+
+    /** Returns the committed length of each file by its name. The file of an open segment or dictionary may be longer. */
+    public Map<String, Long> listFiles() {
+        Map<String, Long> lengths = new TreeMap<>();
+        listBlockFiles().forEach(file -> lengths.put(file.getName(), file.getCommittedBytes()));
+        return lengths;
+    }
+
+    /** Returns a hash of each file's committed content by its name. */
+    public Map<String, Long> listContentHashes() {
+        return listBlockFiles().stream().collect(Collectors.toMap(BlockFile::getName, BlockFile::contentHash));
+    }
+
+    List<BlockFile> listBlockFiles() {
+        return Stream.concat(
+                        segments.stream().map(Segment::file),
+                        dictionaries.stream().flatMap(dictionary -> Stream.of(dictionary.texts(), dictionary.heads())))
+                .filter(file -> file.pageCount() > 0)
+                .toList();
+    }
+
+    @Nullable
+    DictionaryState findDictionary(long id) {
+        return findById(dictionaries, DictionaryState::getId, id);
+    }
+
+    private void requireConsistency() {
+        long previousId = Segment.NO_DICTIONARY;
+        for (Segment segment : segments) {
+            boolean hasDictionary = findDictionary(segment.dictionaryId()) != null;
+            if (segment.id() <= previousId
+                    || segment.id() >= nextFileId
+                    || hasDictionary != (segment.kind() == SegmentKind.EVENTS)
+                    || segment.file().pageCount() >= 1 << BlockAddress.PAGE_BITS
+                    || segment.getEndBlockNumber() < 0) {
+                throw new MalformedDataException(
+                        "the segment with id=%s has an invalid id, size or dictionary".formatted(segment.id()));
+            }
+            previousId = segment.id();
+        }
+    }
+
+    private static <T> @Nullable T findById(List<T> elements, ToLongFunction<T> getId, long id) {
+        int low = 0;
+        int high = elements.size();
+        while (low < high) {
+            int middle = (low + high) >>> 1;
+            long middleId = getId.applyAsLong(elements.get(middle));
+            if (middleId == id) {
+                return elements.get(middle);
+            } else if (middleId < id) {
+                low = middle + 1;
+            } else {
+                high = middle;
+            }
+        }
+        return null;
+    }
+}

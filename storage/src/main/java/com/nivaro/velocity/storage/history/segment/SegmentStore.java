@@ -1,0 +1,226 @@
+package com.nivaro.velocity.storage.history.segment;
+
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.block.BlockFile;
+import com.nivaro.velocity.storage.history.segment.block.BlockReader;
+import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.function.Predicate;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The segments and dictionaries of one partition. One thread at a time prepares and publishes states. {@link #findValue}
+ * and the scans are thread-safe, read the published state, and never wait for that thread.
+ *
+ * <p>Each prepare builds on the last prepared state, so several can precede one commit of the manifest. One that fails
+ * has no effect. Committed bytes are never rewritten.
+ */
+public final class SegmentStore implements Closeable {
+    private interface DraftChange {
+        void applyTo(StateDraft draft) throws IOException;
+    }
+
+    private interface SegmentRead<T extends @Nullable Object> {
+        T readFrom(RecordReader records) throws IOException;
+    }
+
+    private final StoreContext context;
+    private SegmentState prepared;
+    private volatile SegmentState published;
+
+    /** Does no I/O. {@code saltSource} must be unpredictable, because it also keys the hash of the dictionaries. */
+    public SegmentStore(Path directory, SegmentState state, SegmentOptions options, RandomGenerator saltSource) {
+        context = StoreContext.create(directory, options, saltSource);
+        prepared = state;
+        published = state;
+    }
+
+    /** Reads the committed pages of the files whose names satisfy {@code isSelected}, and throws {@link DamagedStoreException} if one is wrong. */
+    public static void verifyFiles(Path directory, SegmentState state, Predicate<String> isSelected, Pacer pacer)
+            throws IOException {
+        try (var blocks = new BlockReader(directory, 1)) {
+            for (BlockFile file : state.listBlockFiles()) {
+                if (isSelected.test(file.getName())) {
+                    blocks.verifyFile(file, pacer);
+                }
+            }
+        }
+    }
+
+    /** Returns the published state. */
+    public SegmentState getState() {
+        return published;
+    }
+
+    /** {@code logTime} is that of the checkpoint. */
+    public SegmentAppender beginAppend(long logTime, IndexEntrySink sink, Pacer pacer) {
+        return new SegmentAppender(new StateDraft(context, prepared, pacer), sink, logTime, state -> {
+            if (state == null) {
+                unloadDictionaries();
+            } else {
+                prepared = state;
+            }
+        });
+    }
+
+    /** Seals each open segment that satisfies {@code shouldSeal}, so that later records start a new one. */
+    public SegmentState prepareSeal(Predicate<Segment> shouldSeal, Pacer pacer) throws IOException {
+        return prepareChange(pacer, draft -> sealSegments(draft, shouldSeal));
+    }
+
+    /** Seals every segment and dictionary. The files are immutable afterwards, so other stores may use hard links to them. */
+    public SegmentState prepareSealAll(Pacer pacer) throws IOException {
+        return prepareChange(pacer, draft -> {
+            sealSegments(draft, _ -> true);
+            for (DictionaryState dictionary : prepared.dictionaries()) {
+                if (!dictionary.isRetired()) {
+                    draft.retireDictionary(dictionary.getId());
+                }
+            }
+        });
+    }
+
+    /** Removes each segment, sealed or open, that satisfies {@code shouldDrop}, and the dictionaries that only they use. */
+    public SegmentState prepareDrop(Predicate<Segment> shouldDrop) {
+        StateDraft draft = new StateDraft(context, prepared, StoreContext.UNLIMITED);
+        draft.dropSegments(shouldDrop);
+        prepared = draft.toState();
+        return prepared;
+    }
+
+    /**
+     * Returns to the published state, so that the next prepare overwrites what has been prepared. Call it only if no
+     * manifest on disk can have a prepared state.
+     */
+    public void discardPrepared() {
+        if (!prepared.equals(published)) {
+            prepared = published;
+            unloadDictionaries();
+        }
+    }
+
+    /** Makes a prepared state visible. Files that it does not list may then be deleted or recycled, even during a lookup. */
+    public void publish(SegmentState state) {
+        published = state;
+        context.blocks().retainFiles(state.listBlockFiles());
+    }
+
+    /** Reads the dictionaries that the next append would read. Until then, a lookup reads its few texts from the files. */
+    public void loadDictionaries(Pacer pacer) throws IOException {
+        try (var draft = new StateDraft(context, prepared, pacer)) {
+            for (DictionaryState dictionary : prepared.dictionaries()) {
+                if (!dictionary.isRetired()) {
+                    draft.loadDictionary(dictionary.getId());
+                }
+            }
+        }
+    }
+
+    /** Returns the off-heap memory in use. Thread-safe. */
+    public long getDictionaryBytes() {
+        return context.dictionaries().getAllocatedBytes();
+    }
+
+    /** Returns the number of read requests so far. Thread-safe. */
+    public long getReadCount() {
+        return context.blocks().getReadCount();
+    }
+
+    /** Returns the last version of {@code key} in a block, or null if the block lacks the key or has been dropped. */
+    public byte @Nullable [] findValue(long address, byte[] key) throws IOException {
+        SegmentState state = published;
+        Segment segment = state.findSegment(BlockAddress.getSegmentId(address));
+        int pageIndex = BlockAddress.getPageIndex(address);
+        if (segment == null || pageIndex >= segment.file().getEndPage()) {
+            return null;
+        }
+        return this.<byte @Nullable []>readUnlessDropped(
+                state, segment, null, records -> records.findValue(segment, pageIndex, key));
+    }
+
+    /** Visits the first version of each event of a stream whose log offset is at least {@code fromOffset}, in log order. It skips the segments that have no time after {@code cutoffTime}. */
+    public void scanEvents(int streamId, long fromOffset, long cutoffTime, RecordVisitor visitor) throws IOException {
+        SegmentState state = published;
+        for (Segment segment : state.segments()) {
+            if (segment.hasEvents(streamId)
+                    && segment.endOffset() > fromOffset
+                    && segment.highestTime() > cutoffTime
+                    && !readUnlessDropped(
+                            state, segment, true, records -> records.scanEvents(segment, fromOffset, visitor))) {
+                return;
+            }
+        }
+        context.dictionaries().releaseScannedTexts();
+    }
+
+    /** Visits every version of every record of a segment, by rising address. */
+    public void scanSegment(long segmentId, RecordVisitor visitor, Pacer pacer) throws IOException {
+        SegmentState state = published;
+        Segment segment = state.findSegment(segmentId);
+        if (segment != null) {
+            readUnlessDropped(state, segment, true, records -> records.scanSegment(segment, visitor, pacer));
+        }
+        if (segment != null && segment.kind() == SegmentKind.EVENTS) {
+            context.dictionaries().releaseScannedTexts();
+        }
+    }
+
+    /**
+     * Visits the first versions of the events of a {@code text} primary key in the prepared state, newest first. Only the
+     * writing thread may call it. It takes a read for each block, and reads each dictionary that is not in memory.
+     */
+    public void listKeyEvents(int streamId, byte[] primaryKey, RecordVisitor visitor) throws IOException {
+        for (DictionaryState dictionary : prepared.dictionaries().reversed()) {
+            if (dictionary.streamId() == streamId
+                    && !new KeyLists(context, dictionary, prepared.segments())
+                            .listEvents(prepared, primaryKey, visitor)) {
+                return;
+            }
+        }
+    }
+
+    /** Releases memory and descriptors. Lookups that are running complete. */
+    @Override
+    public void close() {
+        context.dictionaries().close();
+        context.blocks().close();
+    }
+
+    private void sealSegments(StateDraft draft, Predicate<Segment> shouldSeal) throws IOException {
+        for (Segment segment : prepared.segments()) {
+            if (!segment.isSealed() && shouldSeal.test(segment)) {
+                draft.sealSegment(segment);
+            }
+        }
+    }
+
+    private SegmentState prepareChange(Pacer pacer, DraftChange change) throws IOException {
+        try (var draft = new StateDraft(context, prepared, pacer)) {
+            change.applyTo(draft);
+            prepared = draft.toState();
+            return prepared;
+        }
+    }
+
+    /** The entries in memory may be ahead of the prepared state, so the next append reads them again. */
+    private void unloadDictionaries() {
+        context.dictionaries().retainDictionaries(_ -> false);
+    }
+
+    /** The file of a segment that has been dropped meanwhile may have any content, which is not damage. */
+    private <T extends @Nullable Object> T readUnlessDropped(
+            SegmentState state, Segment segment, T droppedResult, SegmentRead<T> read) throws IOException {
+        try {
+            return read.readFrom(new RecordReader(context, state));
+        } catch (DamagedStoreException damage) {
+            if (published.findSegment(segment.id()) == null) {
+                return droppedResult;
+            }
+            throw damage;
+        }
+    }
+}

@@ -1,0 +1,134 @@
+package com.nivaro.velocity.storage.history.segment.dictionary;
+
+import com.nivaro.velocity.storage.history.segment.column.RowBuffer;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * The resident form of the dictionary to which a stream's open segment refers. It numbers texts in the order of their first
+ * use, and has the newest block of each primary key. Confined to the writing thread.
+ */
+public final class Dictionary {
+    public static final int NO_BLOCK = -1;
+    public static final int MAX_TEXT_BYTES = 1024;
+
+    /** The average size of an entry's slots and its index by ordinal. */
+    private static final int INDEX_BYTES_PER_ENTRY = 12;
+
+    final EntryArena arena;
+
+    private final EntryTable table;
+    private final long maxValueBytes;
+    private final Map<Integer, RepetitionEstimator> estimatorsByColumn = new HashMap<>();
+    private long[] hashes = {};
+    private long valueBytes;
+
+    Dictionary(EntryArena arena, long hashSeed, long valueBytes, long maxValueBytes) {
+        this.arena = arena;
+        this.valueBytes = valueBytes;
+        this.maxValueBytes = maxValueBytes;
+        table = new EntryTable(arena, hashSeed);
+    }
+
+    /** Finds or adds each primary key in {@code references} to the padded {@code data}, and stores the handles of their entries. */
+    public void addKeys(byte[] data, long[] references, int count, int[] handles) {
+        computeHashes(data, references, count);
+        for (int start = 0; start < count; start += EntryTable.BATCH_SIZE) {
+            findEntries(data, references, start, Math.min(count, start + EntryTable.BATCH_SIZE), handles, true);
+        }
+    }
+
+    /**
+     * As {@link #addKeys}, for the values of a string field. A new value is added only if the field's values repeat and
+     * values have not used up their share of the memory. Otherwise its handle is 0.
+     */
+    public void addValues(int columnId, byte[] data, long[] references, int count, int[] handles) {
+        computeHashes(data, references, count);
+        RepetitionEstimator estimator = estimatorsByColumn.computeIfAbsent(columnId, _ -> new RepetitionEstimator());
+        boolean isRepeating = estimator.addValues(hashes, count);
+        for (int start = 0; start < count; start += EntryTable.BATCH_SIZE) {
+            int end = Math.min(count, start + EntryTable.BATCH_SIZE);
+            int oldCount = arena.getEntryCount();
+            int oldBytes = arena.getUsedBytes();
+            int foundCount = findEntries(
+                    data,
+                    references,
+                    start,
+                    end,
+                    handles,
+                    isRepeating && valueBytes < maxValueBytes && !arena.isFull());
+            int addedCount = arena.getEntryCount() - oldCount;
+            estimator.addFoundCount(foundCount - addedCount);
+            valueBytes += arena.getUsedBytes() - oldBytes + (long) addedCount * INDEX_BYTES_PER_ENTRY;
+        }
+    }
+
+    /** Returns the entry of the {@code text} primary key. */
+    public KeyEntry findKey(byte[] primaryKey) {
+        byte[] padded = Arrays.copyOf(primaryKey, primaryKey.length + Long.BYTES);
+        int handle =
+                table.findEntry(table.computeHash(padded, 0, primaryKey.length), padded, 0, primaryKey.length, false);
+        return handle == 0 ? KeyEntry.ABSENT : new KeyEntry(arena.getOrdinal(handle), arena.getNewestBlock(handle));
+    }
+
+    public int getOrdinal(int handle) {
+        return arena.getOrdinal(handle);
+    }
+
+    public int getNewestBlock(int handle) {
+        return arena.getNewestBlock(handle);
+    }
+
+    public void setNewestBlock(int handle, int blockNumber) {
+        arena.setNewestBlock(handle, blockNumber);
+    }
+
+    public int getEntryCount() {
+        return arena.getEntryCount();
+    }
+
+    public boolean isFull() {
+        return arena.isFull();
+    }
+
+    public long getAllocatedBytes() {
+        return arena.getAllocatedBytes() + table.getAllocatedBytes();
+    }
+
+    long getValueBytes() {
+        return valueBytes;
+    }
+
+    void releaseMemory() {
+        table.freeSlots();
+        arena.releaseReference();
+    }
+
+    private void computeHashes(byte[] data, long[] references, int count) {
+        if (hashes.length < count) {
+            hashes = new long[RowBuffer.MAX_ROW_COUNT];
+        }
+        for (int index = 0; index < count; index++) {
+            hashes[index] = table.computeHash(
+                    data, RowBuffer.getOffset(references[index]), RowBuffer.getLength(references[index]));
+        }
+    }
+
+    /** Returns the number of texts that have an entry afterwards. */
+    private int findEntries(byte[] data, long[] references, int start, int end, int[] handles, boolean shouldAdd) {
+        table.ensureCapacity(arena.getEntryCount() + end - start);
+        table.prefetchEntries(hashes, handles, start, end);
+        int foundCount = 0;
+        for (int index = start; index < end; index++) {
+            handles[index] = table.findEntry(
+                    hashes[index],
+                    data,
+                    RowBuffer.getOffset(references[index]),
+                    RowBuffer.getLength(references[index]),
+                    shouldAdd);
+            foundCount += Integer.signum(handles[index]);
+        }
+        return foundCount;
+    }
+}

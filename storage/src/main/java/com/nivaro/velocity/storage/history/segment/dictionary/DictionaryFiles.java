@@ -1,0 +1,170 @@
+package com.nivaro.velocity.storage.history.segment.dictionary;
+
+import com.nivaro.velocity.protocol.PackedText;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.block.Block;
+import com.nivaro.velocity.storage.history.segment.block.BlockFile;
+import com.nivaro.velocity.storage.history.segment.block.BlockReader;
+import com.nivaro.velocity.storage.history.segment.block.BlockSearch;
+import com.nivaro.velocity.storage.history.segment.block.BlockWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Arrays;
+
+/** Writes and reads the files of dictionaries. The sort key of a block is the ordinal of its first entry. Thread-safe. */
+public final class DictionaryFiles {
+    private static final int HEADS_PER_ITEM = 32;
+
+    private interface TextVisitor {
+        void visitText(int ordinal, byte[] array, int offset, int length);
+    }
+
+    private final Path directory;
+    private final BlockReader reader;
+
+    public DictionaryFiles(Path directory, BlockReader reader) {
+        this.directory = directory;
+        this.reader = reader;
+    }
+
+    /** Appends and syncs the texts that {@code state} lacks. */
+    public DictionaryState appendTexts(DictionaryState state, Dictionary dictionary, boolean shouldRetire, Pacer pacer)
+            throws IOException {
+        EntryArena arena = dictionary.arena;
+        try (var writer = new BlockWriter(directory, state.texts(), pacer)) {
+            ByteWriter text = new ByteWriter();
+            for (int ordinal = state.entryCount(); ordinal < arena.getEntryCount(); ordinal++) {
+                text.clear();
+                arena.copyText(arena.getHandle(ordinal), text);
+                writer.appendItem(ordinal, text.getArray(), 0, text.getSize());
+            }
+            BlockFile texts = writer.finishFile(shouldRetire);
+            arena.publishEntries();
+            return new DictionaryState(
+                    state.streamId(),
+                    shouldRetire,
+                    arena.getEntryCount(),
+                    dictionary.getValueBytes(),
+                    texts,
+                    state.heads(),
+                    state.headsBlockNumber());
+        }
+    }
+
+    /** Retires a dictionary whose texts are all in {@code state}. */
+    public DictionaryState retireDictionary(DictionaryState state, Pacer pacer) throws IOException {
+        try (var writer = new BlockWriter(directory, state.texts(), pacer)) {
+            return new DictionaryState(
+                    state.streamId(),
+                    true,
+                    state.entryCount(),
+                    state.valueBytes(),
+                    writer.finishFile(true),
+                    state.heads(),
+                    state.headsBlockNumber());
+        }
+    }
+
+    /** Writes each entry's newest block to the empty {@code file}, as a {@code var} of one more. */
+    public BlockFile writeHeads(Dictionary dictionary, BlockFile file, Pacer pacer) throws IOException {
+        EntryArena arena = dictionary.arena;
+        try (var writer = new BlockWriter(directory, file, pacer)) {
+            ByteWriter item = new ByteWriter();
+            for (int first = 0; first < arena.getEntryCount(); first += HEADS_PER_ITEM) {
+                item.clear();
+                for (int ordinal = first;
+                        ordinal < Math.min(arena.getEntryCount(), first + HEADS_PER_ITEM);
+                        ordinal++) {
+                    item.writeVarLong(arena.getNewestBlock(arena.getHandle(ordinal)) + 1L);
+                }
+                writer.appendItem(first, item.getArray(), 0, item.getSize());
+            }
+            return writer.finishFile(true);
+        }
+    }
+
+    /** Returns the newest block of each entry as of the snapshot. */
+    public int[] readHeads(DictionaryState state, Pacer pacer) throws IOException {
+        int[] heads = new int[state.entryCount()];
+        Arrays.fill(heads, Dictionary.NO_BLOCK);
+        reader.visitBlocks(state.heads(), 0, pacer, block -> {
+            ByteReader content = block.openContent();
+            for (long ordinal = block.sortKey(); content.hasRemaining(); ordinal++) {
+                heads[state.requireOrdinal(ordinal)] = content.readVarInt() - 1;
+            }
+            return true;
+        });
+        return heads;
+    }
+
+    /** Returns the ordinal of {@code text}, or -1. It reads the whole file. */
+    public int findOrdinal(DictionaryState state, byte[] text, Pacer pacer) throws IOException {
+        int[] found = {-1};
+        visitTexts(state, pacer, (ordinal, array, offset, length) -> {
+            if (Arrays.equals(array, offset, offset + length, text, 0, text.length)) {
+                found[0] = ordinal;
+            }
+        });
+        return found[0];
+    }
+
+    EntryArena readArena(DictionaryState state, Pacer pacer) throws IOException {
+        EntryArena arena = new EntryArena();
+        try {
+            visitTexts(state, pacer, (_, array, offset, length) -> arena.addEntry(array, offset, length));
+        } catch (IOException | RuntimeException failure) {
+            arena.releaseReference();
+            throw failure;
+        }
+        arena.publishEntries();
+        return arena;
+    }
+
+    /** Appends a text that is read from the file. */
+    void copyText(DictionaryState state, int ordinal, ByteWriter output) throws IOException {
+        if (state.texts().getEndPage() == 0) {
+            throw reader.createDamageError(state.texts(), 0, "it lacks ordinal=" + ordinal);
+        }
+        Block block = BlockSearch.findBlock(
+                reader, state.texts(), ordinal, 0, state.entryCount(), DictionaryFiles::computeEndOrdinal);
+        ByteReader content = block.openContent();
+        for (long skipped = block.sortKey(); skipped < ordinal; skipped++) {
+            PackedText.skip(content);
+        }
+        int offset = content.getOffset();
+        PackedText.skip(content);
+        output.writeBytes(block.array(), offset, content.getOffset() - offset);
+    }
+
+    private void visitTexts(DictionaryState state, Pacer pacer, TextVisitor visitor) throws IOException {
+        int[] count = {0};
+        reader.visitBlocks(state.texts(), 0, pacer, block -> {
+            ByteReader content = block.openContent();
+            while (content.hasRemaining()) {
+                int offset = content.getOffset();
+                PackedText.skip(content);
+                int length = content.getOffset() - offset;
+                if (length > Dictionary.MAX_TEXT_BYTES) {
+                    throw new MalformedDataException("a text has length=" + length);
+                }
+                visitor.visitText(state.requireOrdinal(count[0]++), block.array(), offset, length);
+            }
+            return true;
+        });
+        if (count[0] != state.entryCount()) {
+            throw reader.createDamageError(
+                    state.texts(), state.texts().pageCount(), "it ends after entryCount=" + count[0]);
+        }
+    }
+
+    private static long computeEndOrdinal(Block block) {
+        long ordinal = block.sortKey();
+        for (ByteReader content = block.openContent(); content.hasRemaining(); ordinal++) {
+            PackedText.skip(content);
+        }
+        return ordinal;
+    }
+}

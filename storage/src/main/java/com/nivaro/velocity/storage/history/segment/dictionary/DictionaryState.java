@@ -1,0 +1,81 @@
+package com.nivaro.velocity.storage.history.segment.dictionary;
+
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.history.segment.block.BlockFile;
+
+/**
+ * The committed form of a dictionary, which consecutive segments of one stream share. Their blocks are numbered from 0
+ * across these segments.
+ *
+ * @param isRetired whether no text is added any more
+ * @param valueBytes the memory of the entries that are not primary keys
+ * @param texts the texts by ordinal
+ * @param heads a snapshot of each entry's newest block
+ * @param headsBlockNumber the first block whose rows may be missing from that snapshot
+ */
+public record DictionaryState(
+        int streamId,
+        boolean isRetired,
+        int entryCount,
+        long valueBytes,
+        BlockFile texts,
+        BlockFile heads,
+        int headsBlockNumber) {
+    private static final String TEXTS_PREFIX = "dictionary";
+    private static final String HEADS_PREFIX = "heads";
+
+    /** More than an {@link EntryArena} can hold. */
+    private static final int MAX_ENTRY_COUNT = PagedMemory.MAX_BYTES / EntryArena.computeEntryBytes(1);
+
+    public static DictionaryState createEmpty(int streamId, long id, long salt) {
+        return new DictionaryState(
+                streamId, false, 0, 0, BlockFile.createEmpty(TEXTS_PREFIX, id, salt), createHeadsFile(id, salt), 0);
+    }
+
+    public static BlockFile createHeadsFile(long id, long salt) {
+        return BlockFile.createEmpty(HEADS_PREFIX, id, salt);
+    }
+
+    public static DictionaryState read(ByteReader reader) {
+        var state = new DictionaryState(
+                reader.readVarInt(),
+                reader.readBoolean(),
+                reader.readVarInt(),
+                reader.readCounter(),
+                BlockFile.read(TEXTS_PREFIX, reader),
+                BlockFile.read(HEADS_PREFIX, reader),
+                reader.readVarInt());
+        if (state.entryCount > MAX_ENTRY_COUNT) {
+            throw new MalformedDataException("a dictionary has entryCount=" + state.entryCount);
+        }
+        return state;
+    }
+
+    public void write(ByteWriter writer) {
+        texts.write(writer.writeVarLong(streamId)
+                .writeBoolean(isRetired)
+                .writeVarLong(entryCount)
+                .writeVarLong(valueBytes));
+        heads.write(writer);
+        writer.writeVarLong(headsBlockNumber);
+    }
+
+    public long getId() {
+        return texts.id();
+    }
+
+    /** Returns {@code ordinal}, or throws {@link MalformedDataException} if no entry has it. */
+    public int requireOrdinal(long ordinal) {
+        if (ordinal < 0 || ordinal >= entryCount) {
+            throw new MalformedDataException(
+                    "ordinal=%s is not in a dictionary with entryCount=%s".formatted(ordinal, entryCount));
+        }
+        return (int) ordinal;
+    }
+
+    public DictionaryState withHeads(BlockFile newHeads, int newBlockNumber) {
+        return new DictionaryState(streamId, isRetired, entryCount, valueBytes, texts, newHeads, newBlockNumber);
+    }
+}

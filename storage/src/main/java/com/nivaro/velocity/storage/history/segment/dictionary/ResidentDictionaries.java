@@ -1,0 +1,173 @@
+package com.nivaro.velocity.storage.history.segment.dictionary;
+
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.storage.file.Pacer;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The dictionaries of a partition that are in memory: those that are written, and the texts of one that is scanned. The
+ * writing thread loads and releases the former; any thread may open a {@link TextSource}.
+ */
+public final class ResidentDictionaries implements AutoCloseable {
+    private record ScannedTexts(long dictionaryId, long salt, EntryArena arena) {}
+
+    private final DictionaryFiles files;
+    private final long maxBytes;
+    private final Map<Long, Dictionary> dictionariesById = new ConcurrentHashMap<>();
+    private final AtomicReference<@Nullable ScannedTexts> scanned = new AtomicReference<>();
+    private volatile boolean isClosed;
+
+    public ResidentDictionaries(DictionaryFiles files, long maxBytes) {
+        this.files = files;
+        this.maxBytes = maxBytes;
+    }
+
+    public @Nullable Dictionary findDictionary(long id) {
+        return dictionariesById.get(id);
+    }
+
+    /** Reads the texts of {@code state}. {@code heads} has the newest block of each. */
+    public Dictionary loadDictionary(DictionaryState state, int[] heads, long hashSeed, Pacer pacer)
+            throws IOException {
+        EntryArena arena = files.readArena(state, pacer);
+        for (int ordinal = 0; ordinal < heads.length; ordinal++) {
+            arena.setNewestBlock(arena.getHandle(ordinal), heads[ordinal]);
+        }
+        Dictionary dictionary = new Dictionary(arena, hashSeed, state.valueBytes(), maxBytes / 2);
+        dictionariesById.put(state.getId(), dictionary);
+        return dictionary;
+    }
+
+    /** Returns the id of the largest dictionary if all together exceed their bound, or else -1. */
+    public long findExcessiveId() {
+        if (getWrittenBytes() <= maxBytes) {
+            return -1;
+        }
+        return Collections.max(
+                        dictionariesById.entrySet(),
+                        Comparator.comparingLong(entry -> entry.getValue().getAllocatedBytes()))
+                .getKey();
+    }
+
+    /** The result is approximate unless the writing thread calls. */
+    public long getAllocatedBytes() {
+        ScannedTexts texts = scanned.get();
+        return getWrittenBytes() + (texts == null ? 0 : texts.arena.getAllocatedBytes());
+    }
+
+    /** Releases each written dictionary whose id fails {@code isWritten}. */
+    public void retainDictionaries(LongPredicate isWritten) {
+        for (long id : List.copyOf(dictionariesById.keySet())) {
+            if (!isWritten.test(id)) {
+                Objects.requireNonNull(dictionariesById.remove(id)).releaseMemory();
+            }
+        }
+    }
+
+    /** Returns a source that reads the file for each text, unless the dictionary is in memory. */
+    public TextSource openTexts(DictionaryState state) {
+        return new Texts(state, findArena(state));
+    }
+
+    /** Returns a source in memory. Loaded texts stay until {@link #releaseScannedTexts} or the next load. */
+    public TextSource loadTexts(DictionaryState state, Pacer pacer) throws IOException {
+        EntryArena arena = findArena(state);
+        if (arena == null) {
+            arena = files.readArena(state, pacer);
+            arena.tryAcquireReference();
+            replaceScannedTexts(new ScannedTexts(state.getId(), state.texts().salt(), arena));
+            if (isClosed) {
+                releaseScannedTexts();
+            }
+        }
+        return new Texts(state, arena);
+    }
+
+    public void releaseScannedTexts() {
+        replaceScannedTexts(null);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        retainDictionaries(_ -> false);
+        releaseScannedTexts();
+    }
+
+    private long getWrittenBytes() {
+        long totalBytes = 0;
+        for (Dictionary dictionary : dictionariesById.values()) {
+            totalBytes += dictionary.getAllocatedBytes();
+        }
+        return totalBytes;
+    }
+
+    private void replaceScannedTexts(@Nullable ScannedTexts texts) {
+        ScannedTexts replaced = scanned.getAndSet(texts);
+        if (replaced != null) {
+            replaced.arena.releaseReference();
+        }
+    }
+
+    /** Returns an arena with a reference for the caller, or null. */
+    private @Nullable EntryArena findArena(DictionaryState state) {
+        Dictionary dictionary = dictionariesById.get(state.getId());
+        if (dictionary != null && dictionary.arena.tryAcquireReference()) {
+            return dictionary.arena;
+        }
+        ScannedTexts texts = scanned.get();
+        boolean isCurrent = texts != null
+                && texts.dictionaryId == state.getId()
+                && texts.salt == state.texts().salt()
+                && texts.arena.getPublishedCount() >= state.entryCount();
+        return texts != null && isCurrent && texts.arena.tryAcquireReference() ? texts.arena : null;
+    }
+
+    private final class Texts implements TextSource {
+        private final DictionaryState state;
+        private final @Nullable EntryArena arena;
+        private final int residentCount;
+
+        Texts(DictionaryState state, @Nullable EntryArena arena) {
+            this.state = state;
+            this.arena = arena;
+            residentCount = arena == null ? 0 : arena.getPublishedCount();
+        }
+
+        @Override
+        public void copyText(long ordinal, ByteWriter output) throws IOException {
+            int validOrdinal = state.requireOrdinal(ordinal);
+            if (arena != null && validOrdinal < residentCount) {
+                arena.copyText(arena.getHandle(validOrdinal), output);
+            } else {
+                files.copyText(state, validOrdinal, output);
+            }
+        }
+
+        @Override
+        public void prefetchTexts(int[] ordinals, int count) {
+            if (arena != null && residentCount > 0) {
+                for (int index = 0; index < count; index++) {
+                    ordinals[index] = arena.getHandle(Math.clamp(ordinals[index], 0, residentCount - 1));
+                }
+                arena.prefetchEntries(ordinals, 0, count);
+            }
+        }
+
+        @Override
+        public void close() {
+            if (arena != null) {
+                arena.releaseReference();
+            }
+        }
+    }
+}

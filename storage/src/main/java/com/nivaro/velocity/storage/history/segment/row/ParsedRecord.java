@@ -1,0 +1,24 @@
+package com.nivaro.velocity.storage.history.segment.row;
+
+/** The parts of the record that is being parsed. Its offsets are in the data of its batch. */
+final class ParsedRecord {
+    int keyOffset;
+    int idOffset;
+
+    /** The primary key of an event is from here to {@link #valueOffset}. */
+    int idEnd;
+
+    int valueOffset;
+    int valueEnd;
+    int outcomeOffset;
+    int outcomeEnd;
+    int streamId;
+
+    /** The stream whose feed record can join this row, or a negative number. */
+    int feedStreamId;
+
+    int flags;
+    long time;
+    long epoch;
+    long offset;
+}
