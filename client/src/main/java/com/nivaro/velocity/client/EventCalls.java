@@ -6,7 +6,6 @@ import com.nivaro.velocity.client.internal.codec.FieldCodec;
 import com.nivaro.velocity.client.internal.codec.FieldValue;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
 import com.nivaro.velocity.client.internal.codec.StreamCodec;
-import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.Position;
@@ -27,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends, and reads of aggregates and stored events. */
 final class EventCalls {
     private static final int TYPICAL_APPEND_BYTES = 80;
+    private static final int TYPICAL_QUERY_BYTES = 32;
 
     private EventCalls() {}
 
@@ -37,7 +37,8 @@ final class EventCalls {
         for (int index = 0; index < include.size(); index++) {
             stream.getKeyIndex(include.get(index));
         }
-        @Nullable FieldValue[] values = stream.getFields().resolveValues(event.getFields());
+        FieldCodec fields = stream.getFields();
+        @Nullable FieldValue[] values = fields.resolveValues(event.getFields());
         Event.Guard guard = event.getGuard();
         ByteWriter body = new ByteWriter(TYPICAL_APPEND_BYTES);
         body.writeVarLong(stream.getId())
@@ -45,8 +46,9 @@ final class EventCalls {
                         | (options.excludeCurrent() ? RequestFlags.EXCLUDE_CURRENT : 0)
                         | (guard == null ? 0 : RequestFlags.HAS_DECISION));
         FieldCodec.writeKey(body, "id", event.getId());
-        int keyPartition = cluster.writePartitionKey(
-                body, stream.getKeyLabel(0), stream.getFields().getPrimaryKey(values));
+        int keyOffset = body.getSize();
+        fields.writePrimaryKey(body, values);
+        int keyPartition = cluster.findPartition(body, keyOffset);
         if (event.hasTime()) {
             PlausibleTimes.requireEventTime(event.getTimeMillis());
             body.writeVarLong(event.getTimeMillis());
@@ -54,7 +56,7 @@ final class EventCalls {
         if (guard != null) {
             DecisionCalls.writeGuard(body, stream, guard);
         }
-        stream.getFields().writeValues(body, values);
+        fields.writeValues(body, values);
         requireSize(body, "event");
         CompletableFuture<AppendResult> appended =
                 call.submitWrite(FrameType.APPEND, keyPartition, body, (answer, partition, nodeId) -> {
@@ -84,16 +86,15 @@ final class EventCalls {
     static CompletableFuture<ReadResult> readAggregates(
             Call call, StreamCodec stream, String keyName, String keyValue, ReadOptions options) {
         int keyIndex = stream.getKeyIndex(keyName);
-        ByteWriter query = new ByteWriter().writeVarLong(stream.getId()).writeVarLong(keyIndex);
+        ByteWriter query =
+                new ByteWriter(TYPICAL_QUERY_BYTES).writeVarLong(stream.getId()).writeVarLong(keyIndex);
         query.writeByte((options.listSources() ? RequestFlags.LIST_SOURCES : 0)
                 | (options.allowPartial() ? RequestFlags.ALLOW_PARTIAL : 0));
         int keyOffset = query.getSize();
         stream.writeKeyValue(query, keyIndex, keyValue);
-        int keyPartition = ClusterLayout.findPartition(
-                query.getArray(),
-                keyOffset,
-                query.getSize() - keyOffset,
-                call.cluster().getLayout().getPartitionCount());
+        ClusterMetadata cluster = call.cluster();
+        int keyPartition = cluster.findPartition(query, keyOffset);
+        boolean allowsPartial = options.allowPartial();
         return call.submitRead(
                 FrameType.READ_AGGREGATES, keyPartition, keyIndex > 0, query, options, (answer, partition, nodeId) -> {
                     ReadHeader header = ReadHeader.read(answer, partition);
@@ -107,8 +108,8 @@ final class EventCalls {
                             header.stale(),
                             header.stalenessMillis(),
                             nodeId,
-                            call.cluster().getClusterId(),
-                            options.allowPartial() ? answer.readList(ByteReader::readVarInt) : List.of());
+                            cluster.getClusterId(),
+                            allowsPartial ? answer.readList(ByteReader::readVarInt) : List.of());
                 });
     }
 

@@ -61,7 +61,11 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Appends {@code event} at most once, and returns its primary key's aggregates once it is durable in two zones. */
     public CompletableFuture<AppendResult> appendAsync(String stream, Event event, AppendOptions options) {
-        return calls.startCall("append", options.timeout(), call -> EventCalls.append(call, stream, event, options));
+        return calls.startCall(
+                "append",
+                options.timeout(),
+                /* isSingleRequest= */ options.include().isEmpty(),
+                call -> EventCalls.append(call, stream, event, options));
     }
 
     public AppendResult append(String stream, Event event) {
@@ -82,6 +86,7 @@ public final class VelocityClient implements AutoCloseable {
         return calls.startCall(
                 "read",
                 options.timeout(),
+                /* isSingleRequest= */ true,
                 call -> EventCalls.readAggregates(call, call.cluster().getStream(stream), keyName, keyValue, options));
     }
 

@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,25 @@ class MetricsTest extends FakeClusterFixture {
                         .count())
                 .as("after the redirect by node 2, and after the refusal by node 1")
                 .isEqualTo(2);
+    }
+
+    @Test
+    void recordsEachCallOnceAndBeforeItsCallbacks() throws Exception {
+        replaceClient(cluster.createBuilder().maxInFlight(1).observer(new MicrometerObserver(registry)));
+        CompletableFuture<Long> countInCallback = client.appendAsync(
+                        STREAM, FakeCluster.createEvent(), AppendOptions.DEFAULTS.withInclude(List.of("merchant")))
+                .thenApply(result -> getTimer("append", "ok").count());
+        assertFailure(startAppend(), ErrorCode.OVERLOADED);
+        cluster.takeRequest(FrameType.APPEND, 1).answerAppend(1);
+        cluster.takeRequest(FrameType.READ_AGGREGATES, 2).answerAggregates();
+        assertThat(countInCallback.get()).isOne();
+
+        CompletableFuture<Long> countInErrorCallback = startAppend()
+                .handle((result, failure) -> getTimer("append", "too_large").count());
+        cluster.takeRequest(FrameType.APPEND, 1).refuse(ErrorCode.TOO_LARGE);
+
+        assertThat(countInErrorCallback.get()).isOne();
+        assertThat(getTimer("append", "overloaded").count()).isOne();
     }
 
     private Timer getTimer(String operation, String outcome) {

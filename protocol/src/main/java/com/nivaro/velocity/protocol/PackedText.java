@@ -9,6 +9,7 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.UUID;
 
 /**
  * The {@code text} encoding of {@code docs/protocol.md}, which halves the size of UUIDs and card numbers. A string has
@@ -53,6 +54,13 @@ public final class PackedText {
         byte[] utf8 = text.getBytes(StandardCharsets.UTF_8);
         writer.writeVarLong((long) utf8.length << KIND_BITS).writeBytes(utf8);
         return utf8.length;
+    }
+
+    /** Writes the same bytes as {@link #write} does for {@code uuid.toString()}. */
+    public static void writeUuid(ByteWriter writer, UUID uuid) {
+        writer.writeByte(UUID_BYTES << KIND_BITS | KIND_UUID)
+                .writeLong(Long.reverseBytes(uuid.getMostSignificantBits()))
+                .writeLong(Long.reverseBytes(uuid.getLeastSignificantBits()));
     }
 
     public static String read(ByteReader reader) {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client.internal.call;
 
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.routing.CallTimer;
 import com.nivaro.velocity.client.internal.routing.PartitionRoute;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -14,9 +15,24 @@ import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** One call of the public API: what its requests share, and how they are built. */
-public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
+/**
+ * One call of the public API: what its requests share, and how they are built.
+ *
+ * @param timer null unless the call has one request, which reports to the observer itself
+ */
+public record Call(
+        Submitter submitter,
+        ClusterMetadata cluster,
+        long deadlineNanos,
+        @Nullable CallTimer timer) {
+    private static final int TYPICAL_BOUNDS_BYTES = 24;
+
+    public Call(Submitter submitter, ClusterMetadata cluster, long deadlineNanos) {
+        this(submitter, cluster, deadlineNanos, null);
+    }
+
     public <T> Request<T> submitWrite(FrameType type, int partition, ByteWriter body, Request.Decoder<T> decoder) {
         return cluster.hasClearValue(type, body)
                 ? submitUnrouted(type, partition, body, NodeAddress.NO_NODE, decoder)
@@ -47,7 +63,7 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
             ByteWriter query,
             ReadConstraints options,
             Request.Decoder<T> decoder) {
-        ByteWriter body = new ByteWriter(query.getSize() + 48);
+        ByteWriter body = new ByteWriter(query.getSize() + TYPICAL_BOUNDS_BYTES);
         boolean hasMinPosition = writeBounds(body, partition, secondaryKey, options);
         body.writeBytes(query.getArray(), 0, query.getSize());
         if (cluster.hasClearValue(type, body)) {
@@ -115,6 +131,7 @@ public record Call(Submitter submitter, ClusterMetadata cluster, long deadlineNa
 
     private <T> Request<T> submitEncoded(Request<T> request) {
         request.encoder = cluster;
+        request.timer = timer;
         return submitter.submit(request);
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client.internal.call;
 
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.routing.CallTimer;
 import com.nivaro.velocity.client.internal.routing.ClientFuture;
 import com.nivaro.velocity.client.internal.routing.ClientOptions;
 import com.nivaro.velocity.client.internal.routing.Dispatcher;
@@ -44,9 +45,21 @@ public final class CallExecutor {
     /** Runs {@code operation} once the cluster is known. {@code name} is what the observer is told. */
     public <T extends @Nullable Object> CompletableFuture<T> startCall(
             String name, @Nullable Duration timeout, Function<Call, CompletableFuture<T>> operation) {
+        return startCall(name, timeout, /* isSingleRequest= */ false, operation);
+    }
+
+    /** If {@code isSingleRequest}, then {@code operation} returns the one read or write that it submits. */
+    public <T extends @Nullable Object> CompletableFuture<T> startCall(
+            String name,
+            @Nullable Duration timeout,
+            boolean isSingleRequest,
+            Function<Call, CompletableFuture<T>> operation) {
         long startNanos = System.nanoTime();
-        CompletableFuture<T> future = startOperation(startNanos, timeout, operation);
-        return observer == null && future instanceof ClientFuture ? future : wrapFuture(name, startNanos, future);
+        CallTimer timer = observer == null ? null : new CallTimer(observer, name, startNanos);
+        CompletableFuture<T> future = startOperation(startNanos, timeout, isSingleRequest ? timer : null, operation);
+        return (isSingleRequest && future instanceof Request) || (timer == null && future instanceof ClientFuture)
+                ? future
+                : wrapFuture(timer, future);
     }
 
     /** Starts {@code call} and returns its result. An interrupt after the start is reported with {@code interruptCode}. */
@@ -65,7 +78,10 @@ public final class CallExecutor {
     }
 
     private <T extends @Nullable Object> CompletableFuture<T> startOperation(
-            long startNanos, @Nullable Duration timeout, Function<Call, CompletableFuture<T>> operation) {
+            long startNanos,
+            @Nullable Duration timeout,
+            @Nullable CallTimer timer,
+            Function<Call, CompletableFuture<T>> operation) {
         try {
             if (submitter.isClosing()) {
                 throw Dispatcher.createClosedError();
@@ -74,7 +90,7 @@ public final class CallExecutor {
             ClusterMetadata cluster = submitter.getMetadata();
             return cluster == null
                     ? discoverCluster(deadlineNanos).thenCompose(operation)
-                    : operation.apply(new Call(submitter, cluster, deadlineNanos));
+                    : operation.apply(new Call(submitter, cluster, deadlineNanos, timer));
         } catch (VelocityException exception) {
             return CompletableFuture.failedFuture(exception);
         }
@@ -89,20 +105,17 @@ public final class CallExecutor {
 
     /** Returns a {@link ClientFuture} whose callbacks run after the observer, and so are not part of the latency. */
     private <T extends @Nullable Object> CompletableFuture<T> wrapFuture(
-            String name, long startNanos, CompletableFuture<T> source) {
+            @Nullable CallTimer timer, CompletableFuture<T> source) {
         ClientFuture<T> wrapper = submitter.createFuture();
         source.whenComplete((result, wrappedFailure) -> {
             Throwable failure = wrappedFailure == null ? null : FutureResults.unwrapFailure(wrappedFailure);
-            try {
-                if (observer != null) {
-                    observer.recordCall(name, System.nanoTime() - startNanos, failure);
-                }
-            } finally {
-                if (failure == null) {
-                    wrapper.complete(result);
-                } else {
-                    wrapper.completeExceptionally(failure);
-                }
+            if (timer != null) {
+                timer.recordEnd(failure);
+            }
+            if (failure == null) {
+                wrapper.complete(result);
+            } else {
+                wrapper.completeExceptionally(failure);
             }
         });
         return wrapper;

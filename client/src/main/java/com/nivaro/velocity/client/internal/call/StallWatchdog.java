@@ -81,7 +81,7 @@ final class StallWatchdog {
 
     /** The attempts of {@code request} are known only to the I/O thread, so any write may have been sent. */
     private static void expireRequest(Request<?> request) {
-        request.completeExceptionally(new VelocityException(
+        request.completeWithError(new VelocityException(
                 request.hasEffect() ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.NO_QUORUM,
                 "no answer before the timeout, because the client's I/O thread is blocked, usually by a callback"));
     }

@@ -72,7 +72,7 @@ public final class Submitter {
         // An operator must be able to inspect a cluster through a saturated client.
         int limit = request.kind == Request.Kind.OPERATOR ? 2 * ClientOptions.MAX_IN_FLIGHT_LIMIT : maxInFlight;
         if (!inFlight.tryAcquire(limit)) {
-            request.completeExceptionally(
+            request.completeWithError(
                     new VelocityException(ErrorCode.OVERLOADED, "the client has reached maxInFlight=" + limit));
             return request;
         }
@@ -160,8 +160,8 @@ public final class Submitter {
     private synchronized void failQueuedRequests() {
         Request<?> request;
         while ((request = queue.poll()) != null) {
-            inFlight.release();
-            request.completeExceptionally(Dispatcher.createClosedError());
+            inFlight.cancelAcquisition();
+            request.completeWithError(Dispatcher.createClosedError());
         }
     }
 }

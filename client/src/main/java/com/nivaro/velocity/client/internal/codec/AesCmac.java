@@ -41,18 +41,17 @@ final class AesCmac {
         paddedBlockSubkey = doubleBlock(fullBlockSubkey);
     }
 
-    /** Hashes the first {@code length} bytes of {@code input}. */
-    UUID computeHash(byte[] input, int length) {
+    UUID computeHash(byte[] input, int start, int length) {
         int slot = (int) (Thread.currentThread().getId() % SLOT_COUNT) * SLOT_STRIDE;
         BlockCipher idleCipher = idleCiphers.getAndSet(slot, null);
         BlockCipher cipher = idleCipher == null ? new BlockCipher(key) : idleCipher;
         Arrays.fill(cipher.output, (byte) 0);
-        int offset = 0;
-        for (; length - offset > BLOCK_BYTES; offset += BLOCK_BYTES) {
+        int offset = start;
+        for (; start + length - offset > BLOCK_BYTES; offset += BLOCK_BYTES) {
             xorBlocks(cipher.output, input, offset, cipher.input);
             cipher.encryptBlock();
         }
-        int lastLength = length - offset;
+        int lastLength = start + length - offset;
         xorBlocks(cipher.output, lastLength < BLOCK_BYTES ? paddedBlockSubkey : fullBlockSubkey, 0, cipher.input);
         for (int index = 0; index < lastLength; index++) {
             cipher.input[index] ^= input[offset + index];

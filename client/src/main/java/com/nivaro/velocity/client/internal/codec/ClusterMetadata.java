@@ -137,8 +137,13 @@ public final class ClusterMetadata {
     public int writePartitionKey(ByteWriter body, String name, String value) {
         int offset = body.getSize();
         FieldCodec.writeKey(body, name, value);
+        return findPartition(body, offset);
+    }
+
+    /** Returns the partition of the key from {@code keyOffset} to the end of {@code body}. */
+    public int findPartition(ByteWriter body, int keyOffset) {
         return ClusterLayout.findPartition(
-                body.getArray(), offset, body.getSize() - offset, layout.getPartitionCount());
+                body.getArray(), keyOffset, body.getSize() - keyOffset, layout.getPartitionCount());
     }
 
     /** Called on the I/O thread, before the write's future completes. */

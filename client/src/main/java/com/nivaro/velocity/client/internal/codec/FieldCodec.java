@@ -71,12 +71,21 @@ public final class FieldCodec {
         return fields[id].sensitive() ? hasher.encodeValue(labels[id], value) : value;
     }
 
+    /** Writes a caller's {@code value} of a string field that has the limits of a key. */
+    void writeKeyField(ByteWriter writer, int id, String value) {
+        if (fields[id].sensitive()) {
+            hasher.writeValue(writer, labels[id], value);
+        } else {
+            writeKey(writer, labels[id], value);
+        }
+    }
+
     /** Returns what callers see for the {@code text} that nodes know. */
     String formatText(int id, String text) {
         return fields[id].sensitive() ? hasher.formatHash(text) : text;
     }
 
-    /** Checks the names, types and presence of {@code values}, and returns them by field id, hashed if sensitive. */
+    /** Checks the names, types and presence of {@code values}, and returns them by field id. */
     public @Nullable FieldValue[] resolveValues(@Nullable FieldValue values) {
         @Nullable FieldValue[] valuesById = new FieldValue[fields.length];
         for (FieldValue value = values; value != null; value = value.previous()) {
@@ -87,9 +96,7 @@ public final class FieldCodec {
             }
             if (valuesById[id] == null) {
                 requireAssignable(id, value);
-                valuesById[id] = fields[id].sensitive()
-                        ? FieldValue.of(value.name(), hashIfSensitive(id, value.text()), null)
-                        : value;
+                valuesById[id] = value;
             }
         }
         for (int id = 0; id < fields.length; id++) {
@@ -100,8 +107,11 @@ public final class FieldCodec {
         return valuesById;
     }
 
-    public String getPrimaryKey(@Nullable FieldValue[] valuesById) {
-        return Objects.requireNonNull(valuesById[primaryKeyId]).text();
+    public void writePrimaryKey(ByteWriter writer, @Nullable FieldValue[] valuesById) {
+        writeKeyField(
+                writer,
+                primaryKeyId,
+                Objects.requireNonNull(valuesById[primaryKeyId]).text());
     }
 
     public void writeValues(ByteWriter writer, @Nullable FieldValue[] valuesById) {
@@ -112,8 +122,8 @@ public final class FieldCodec {
             }
             if (value.type() != SchemaDescriptor.FieldType.STRING) {
                 writer.writeVarLong(2L * id).writeSignedVarLong(value.number());
-            } else if (isKey[id]) {
-                writeKey(writer.writeVarLong(2L * id + 1), labels[id], value.text());
+            } else if (isKey[id] || fields[id].sensitive()) {
+                writeKeyField(writer.writeVarLong(2L * id + 1), id, value.text());
             } else {
                 writeText(writer.writeVarLong(2L * id + 1), labels[id], value.text());
             }

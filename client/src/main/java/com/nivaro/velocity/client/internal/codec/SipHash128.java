@@ -20,15 +20,15 @@ final class SipHash128 {
         v3 = key1 ^ 0x7465646279746573L;
     }
 
-    /** Hashes the first {@code length} bytes of {@code input}. The result's bytes are in the specification's order. */
-    static UUID computeHash(long key0, long key1, byte[] input, int length) {
+    /** The result's bytes are in the specification's order. */
+    static UUID computeHash(long key0, long key1, byte[] input, int start, int length) {
         SipHash128 state = new SipHash128(key0, key1);
-        int offset = 0;
-        for (; offset + Long.BYTES <= length; offset += Long.BYTES) {
+        int offset = start;
+        for (; offset + Long.BYTES <= start + length; offset += Long.BYTES) {
             state.absorbWord(LittleEndian.getLong(input, offset));
         }
         long lastWord = (long) length << 56;
-        for (int index = offset; index < length; index++) {
+        for (int index = offset; index < start + length; index++) {
             lastWord |= (input[index] & 0xFFL) << (Byte.SIZE * (index - offset));
         }
         state.absorbWord(lastWord);

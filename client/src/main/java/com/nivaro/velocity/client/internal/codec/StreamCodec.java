@@ -105,7 +105,11 @@ public final class StreamCodec {
     public void writeKeyValue(ByteWriter writer, int keyIndex, String value) {
         SchemaDescriptor.Key key = current.descriptor.keys().get(keyIndex);
         List<Integer> fieldIds = key.fieldIds();
-        List<String> values = fieldIds.size() == 1 ? List.of(value) : CompositeKeys.splitValues(value);
+        if (fieldIds.size() == 1) {
+            current.fields.writeKeyField(writer, key.fieldId(), value);
+            return;
+        }
+        List<String> values = CompositeKeys.splitValues(value);
         if (values.size() != fieldIds.size()) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
@@ -113,11 +117,7 @@ public final class StreamCodec {
                             .formatted(key.name(), fieldIds.size(), getKeyFieldNames(keyIndex), values.size()));
         }
         for (int index = 0; index < values.size(); index++) {
-            int fieldId = fieldIds.get(index);
-            FieldCodec.writeKey(
-                    writer,
-                    current.fields.getLabel(fieldId),
-                    current.fields.hashIfSensitive(fieldId, values.get(index)));
+            current.fields.writeKeyField(writer, fieldIds.get(index), values.get(index));
         }
     }
 

@@ -1,7 +1,9 @@
 package com.nivaro.velocity.client.internal.codec;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.HashKey;
@@ -9,7 +11,6 @@ import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +28,6 @@ public final class ValueHasher {
     private static final Pattern WIRE_HASH = Pattern.compile("[0-9a-f]{8}(?:-[0-9a-f]{4}){3}-[0-9a-f]{12}");
     private static final Pattern PRINTED_HASH =
             Pattern.compile("(" + PREFIX + "(?:[0-9a-f]{8}:)?)(" + WIRE_HASH.pattern() + ")");
-    private static final int TYPICAL_VALUE_BYTES = 32;
 
     private final String streamName;
     private final Runnable clearValueListener;
@@ -36,11 +36,11 @@ public final class ValueHasher {
     private volatile @Nullable String printedPrefix;
 
     /** Null until a node has sent the key. */
-    private volatile @Nullable Function<ByteWriter, UUID> hashFunction;
+    private volatile @Nullable KeyedHash hashFunction;
 
     private volatile List<List<Integer>> hashAggregateIds = List.of();
 
-    /** {@code clearValueListener} runs before {@link #encodeValue} returns a value that a node must hash. */
+    /** {@code clearValueListener} runs before {@link #writeValue} writes a value that a node must hash. */
     ValueHasher(String streamName, Runnable clearValueListener) {
         this.streamName = streamName;
         this.clearValueListener = clearValueListener;
@@ -56,7 +56,7 @@ public final class ValueHasher {
         }
         HashKey key = hashing.key();
         if (key != null && hashFunction == null) {
-            hashFunction = usesSipHash ? createSipHash(key) : createAesCmac(key);
+            hashFunction = usesSipHash ? createSipHash(key) : new AesCmac(key)::computeHash;
         }
     }
 
@@ -74,17 +74,34 @@ public final class ValueHasher {
         return isHash && WIRE_HASH.matcher(text).matches() ? formatHash(text) : text;
     }
 
-    /** Returns the text to send for a caller's {@code value}, which has the limits of a key. {@code label} names it. */
-    String encodeValue(String label, String value) {
+    /** Writes the text to send for a caller's {@code value}, which has the limits of a key. {@code label} names it. */
+    void writeValue(ByteWriter writer, String label, String value) {
+        KeyedHash function = hashFunction;
         if (value.startsWith(PREFIX)) {
-            return parseHash(label, value);
+            PackedText.write(writer, parseHash(label, value));
+            return;
         }
-        Function<ByteWriter, UUID> function = hashFunction;
-        ByteWriter text = new ByteWriter(TYPICAL_VALUE_BYTES);
-        FieldCodec.writeKey(text, label, value);
-        if (function != null) {
-            return function.apply(text).toString();
+        int offset = writer.getSize();
+        FieldCodec.writeKey(writer, label, value);
+        if (function == null) {
+            writer.truncate(offset);
+            PackedText.write(writer, markClearValue(value));
+            return;
         }
+        // The hash replaces its input, so the clear value is not sent.
+        UUID hash = function.computeHash(writer.getArray(), offset, writer.getSize() - offset);
+        writer.truncate(offset);
+        PackedText.writeUuid(writer, hash);
+    }
+
+    /** Returns the text that {@link #writeValue} writes. */
+    String encodeValue(String label, String value) {
+        ByteWriter text = new ByteWriter();
+        writeValue(text, label, value);
+        return PackedText.read(new ByteReader(text.getArray(), 0, text.getSize()));
+    }
+
+    private String markClearValue(String value) {
         if (printedPrefix == null) {
             throw new VelocityException(
                     ErrorCode.FORBIDDEN, "the credential has no role on stream '%s'".formatted(streamName));
@@ -120,12 +137,11 @@ public final class ValueHasher {
         return matcher.group(2);
     }
 
-    private static Function<ByteWriter, UUID> createSipHash(HashKey key) {
-        return text -> SipHash128.computeHash(key.low(), key.high(), text.getArray(), text.getSize());
+    private static KeyedHash createSipHash(HashKey key) {
+        return (input, offset, length) -> SipHash128.computeHash(key.low(), key.high(), input, offset, length);
     }
 
-    private static Function<ByteWriter, UUID> createAesCmac(HashKey key) {
-        AesCmac mac = new AesCmac(key);
-        return text -> mac.computeHash(text.getArray(), text.getSize());
+    private interface KeyedHash {
+        UUID computeHash(byte[] input, int offset, int length);
     }
 }

@@ -22,7 +22,10 @@ public interface ConnectionListener {
     /** {@code connection} has buffered output. */
     void requestFlush(Connection connection);
 
-    void onResponse(Connection connection, ByteReader response);
+    void onResponse(Connection connection, long requestId, ByteReader response);
+
+    /** A connection that held requests back accepts them again. */
+    void onBacklogCleared();
 
     void updateOwner(PartitionOwner owner);
 

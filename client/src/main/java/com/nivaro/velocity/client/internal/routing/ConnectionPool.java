@@ -257,8 +257,13 @@ public final class ConnectionPool implements ConnectionListener {
     }
 
     @Override
-    public void onResponse(Connection connection, ByteReader response) {
-        dispatcher.onResponse(connection, response);
+    public void onResponse(Connection connection, long requestId, ByteReader response) {
+        dispatcher.onResponse(connection, requestId, response);
+    }
+
+    @Override
+    public void onBacklogCleared() {
+        dispatcher.dispatchWaitingRequests();
     }
 
     @Override

@@ -79,8 +79,8 @@ public final class Dispatcher {
         dispatch(request, nowNanos);
     }
 
-    void onResponse(Connection connection, ByteReader response) {
-        Request<?> request = table.find(response.readVarLong());
+    void onResponse(Connection connection, long requestId, ByteReader response) {
+        Request<?> request = table.find(requestId);
         int index = request == null ? Request.NONE : request.findPendingIndex(connection);
         if (request == null || index == Request.NONE) {
             return;
@@ -180,6 +180,7 @@ public final class Dispatcher {
                             ErrorCode.NO_QUORUM,
                             "accepted data loss has taken the schema version with which the request was encoded"));
         } else if (nowNanos >= request.deadlineNanos) {
+            request.abandonAttempts();
             failRequest(request, describeTimeout(request));
         } else if (nowNanos >= request.nodeDeadlineNanos || request.kind == Request.Kind.DISCOVERY) {
             schedule(request, request.deadlineNanos);
@@ -310,7 +311,7 @@ public final class Dispatcher {
         }
         long timeoutMillis = (request.nodeDeadlineNanos - nowNanos + MILLISECOND - 1) / MILLISECOND;
         request.candidates[index].writeRequest(
-                request.type, request.id, request.partition, timeoutMillis, request.body);
+                request.type, request.id, request.partition, timeoutMillis, request.body, request.bodyLength);
     }
 
     private void handleRefusal(Request<?> request, VelocityException refusal, long nowNanos) {
@@ -346,13 +347,13 @@ public final class Dispatcher {
         }
         table.remove(request);
         inFlight.release();
-        request.complete(result);
+        request.completeWithAnswer(result);
     }
 
     private void failRequest(Request<?> request, VelocityException cause) {
         table.remove(request);
         inFlight.release();
-        request.completeExceptionally(request.getFinalError(cause));
+        request.completeWithError(request.getFinalError(cause));
     }
 
     private VelocityException describeTimeout(Request<?> request) {

@@ -28,11 +28,17 @@ public final class InFlightLimit {
         if (acquiredCount - releasedCount <= limit) {
             return true;
         }
-        counts.decrementAndGet(ACQUIRED);
+        cancelAcquisition();
         return false;
     }
 
-    public void release() {
-        counts.incrementAndGet(RELEASED);
+    /** Uncounts a request that has not reached the I/O thread. */
+    public void cancelAcquisition() {
+        counts.decrementAndGet(ACQUIRED);
+    }
+
+    /** Only the I/O thread calls it. */
+    void release() {
+        counts.setRelease(RELEASED, counts.getPlain(RELEASED) + 1);
     }
 }

@@ -43,11 +43,15 @@ public final class Request<T> extends ClientFuture<T> {
     public final Kind kind;
     final FrameType type;
     final int partition;
-    final ByteWriter body;
+    final byte[] body;
+    final int bodyLength;
     public final long deadlineNanos;
     public final Decoder<T> decoder;
     /** What has encoded {@code body}, or null if that does not depend on the schema. */
     public @Nullable ClusterMetadata encoder;
+
+    /** Is set if the client has an observer and this request is a whole call. */
+    public @Nullable CallTimer timer;
 
     public int pinnedNodeId = NodeAddress.NO_NODE;
 
@@ -96,9 +100,29 @@ public final class Request<T> extends ClientFuture<T> {
         this.kind = kind;
         this.type = type;
         this.partition = partition;
-        this.body = body;
+        this.body = body.getArray();
+        bodyLength = body.getSize();
         this.deadlineNanos = deadlineNanos;
         this.decoder = decoder;
+    }
+
+    void completeWithAnswer(T answer) {
+        stopTimer(null);
+        complete(answer);
+    }
+
+    /** Any thread may call it while the I/O thread does not use this request. */
+    public void completeWithError(VelocityException failure) {
+        stopTimer(failure);
+        completeExceptionally(failure);
+    }
+
+    private void stopTimer(@Nullable VelocityException failure) {
+        CallTimer runningTimer = timer;
+        if (runningTimer != null) {
+            timer = null;
+            runningTimer.recordEnd(failure);
+        }
     }
 
     /** Returns the index of {@code connection} in {@code candidates} if it has a pending attempt, or {@link #NONE}. */
@@ -122,6 +146,15 @@ public final class Request<T> extends ClientFuture<T> {
         candidates = newCandidates;
     }
 
+    /** Tells the connections with a pending attempt that the timeout has passed. */
+    void abandonAttempts() {
+        for (int index = 0; index < candidates.length; index++) {
+            if (isPendingAt(index)) {
+                candidates[index].probeBacklog();
+            }
+        }
+    }
+
     boolean isPendingAt(int candidateIndex) {
         return (pendingMask & 1 << candidateIndex) != 0;
     }
@@ -138,7 +171,7 @@ public final class Request<T> extends ClientFuture<T> {
     public boolean hasEffect() {
         return switch (type) {
             case APPEND, DECIDE, ACCEPT_RESTORE, ACCEPT_DATA_LOSS -> true;
-            case METADATA_COMMAND -> body.getArray()[0] == 0;
+            case METADATA_COMMAND -> body[0] == 0;
             default -> false;
         };
     }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.client.internal.codec;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.hashing.HashAlgorithm;
 import com.nivaro.velocity.protocol.hashing.HashKey;
 import com.nivaro.velocity.protocol.hashing.StreamHashing;
@@ -13,6 +14,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ValueHasherTest {
     private static final HashKey KEY = new HashKey("s", 0x0706050403020100L, 0x0f0e0d0c0b0a0908L);
+
+    private static final int PREFIX_LENGTH = 3;
+
+    private static byte[] prependBytes(byte[] input) {
+        return new ByteWriter()
+                .writeBytes(new byte[PREFIX_LENGTH])
+                .writeBytes(input)
+                .toByteArray();
+    }
 
     /** The input is the bytes 0, 1, 2 and so on. The expected values are from {@code openssl mac SIPHASH}. */
     @ParameterizedTest
@@ -29,7 +39,7 @@ class ValueHasherTest {
         for (int index = 0; index < input.length; index++) {
             input[index] = (byte) index;
         }
-        assertThat(SipHash128.computeHash(KEY.low(), KEY.high(), input, length)
+        assertThat(SipHash128.computeHash(KEY.low(), KEY.high(), prependBytes(input), PREFIX_LENGTH, length)
                         .toString()
                         .replace("-", ""))
                 .isEqualTo(expectedHash);
@@ -48,7 +58,10 @@ class ValueHasherTest {
                 .parseHex("6bc1bee22e409f96e93d7e117393172aae2d8a571e03ac9c9eb76fac45af8e51"
                         + "30c81c46a35ce411e5fbc1191a0a52eff69f2445df4f9b17ad2b417be66c3710");
         AesCmac mac = new AesCmac(new HashKey("s", 0xa6d2ae2816157e2bL, 0x3c4fcf098815f7abL));
-        assertThat(mac.computeHash(input, length).toString().replace("-", "")).isEqualTo(expectedHash);
+        assertThat(mac.computeHash(prependBytes(input), PREFIX_LENGTH, length)
+                        .toString()
+                        .replace("-", ""))
+                .isEqualTo(expectedHash);
     }
 
     /** Stored data depends on these values: {@code openssl mac} of the bytes 42 41 11 11 11 11 11 11 11. */
@@ -63,6 +76,9 @@ class ValueHasherTest {
         hasher.updateHashing(new StreamHashing("s", algorithm, 42, KEY, List.of()), true);
         String hash = hasher.encodeValue("card", "4111111111111111");
         assertThat(hasher.formatHash(hash)).isEqualTo(expectedHash);
+        ByteWriter body = new ByteWriter().writeByte(7);
+        hasher.writeValue(body, "card", "4111111111111111");
+        assertThat(HexFormat.of().formatHex(body.toByteArray())).isEqualTo("0741" + hash.replace("-", ""));
         assertThat(hasher.encodeValue("card", expectedHash)).isEqualTo(hash);
         assertThat(hasher.encodeValue("card", hash)).isNotEqualTo(hash);
         assertThatThrownBy(() -> hasher.encodeValue("card", "hash:0000002b:" + hash))
