@@ -16,10 +16,13 @@ import java.time.Duration;
  */
 final class DelayLine {
     private static final int QUEUE_BYTES = 16 << 20;
+    /** A {@code virtio_net_hdr} precedes each packet, and tells the destination that it has no checksum. */
+    private static final int IP_OFFSET = 10;
+
     private static final int IPV4_HEADER_BYTES = 20;
-    private static final int SOURCE_ROLE_OFFSET = 15;
-    private static final int DESTINATION_ZONE_OFFSET = 18;
-    private static final int DESTINATION_ROLE_OFFSET = 19;
+    private static final int SOURCE_ROLE_OFFSET = IP_OFFSET + 15;
+    private static final int DESTINATION_ZONE_OFFSET = IP_OFFSET + 18;
+    private static final int DESTINATION_ROLE_OFFSET = IP_OFFSET + 19;
     private static final int PR_SET_TIMERSLACK = 29;
     private static final short POLLIN = 1;
     private static final long MAX_WAIT_NANOS = 500_000_000;
@@ -90,10 +93,10 @@ final class DelayLine {
     private boolean receivePacket(int offset) {
         MemorySegment buffer = regularQueue.getBuffer();
         int length = Libc.read(sourceDescriptor, buffer.address() + offset, PacketQueue.MAX_PACKET_BYTES);
-        if (length < IPV4_HEADER_BYTES) {
+        if (length < IP_OFFSET + IPV4_HEADER_BYTES) {
             return false;
         }
-        int ipVersion = (buffer.get(JAVA_BYTE, offset) & 0xF0) >> 4;
+        int ipVersion = (buffer.get(JAVA_BYTE, offset + IP_OFFSET) & 0xF0) >> 4;
         int zoneNumber = buffer.get(JAVA_BYTE, offset + DESTINATION_ZONE_OFFSET);
         if (ipVersion != 4 || zoneNumber < 1 || zoneNumber >= descriptorsByZoneNumber.length) {
             return true;

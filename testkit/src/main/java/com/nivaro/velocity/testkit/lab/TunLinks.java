@@ -14,7 +14,13 @@ import java.time.Duration;
 record TunLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLinks {
     private static final String DEVICE = "zones";
     private static final long TUNSETIFF = 0x400454CA;
-    private static final short IFF_TUN_WITHOUT_PACKET_INFO = 0x1001;
+    private static final long TUNSETOFFLOAD = 0x400454D0;
+    private static final short IFF_TUN = 0x0001;
+    private static final short IFF_NO_PI = 0x1000;
+    private static final short IFF_VNET_HDR = 0x4000;
+    /** As with a network card's offload, neither side computes a TCP checksum. */
+    private static final long TUN_F_CSUM = 1;
+
     private static final int IFREQ_BYTES = 40;
     private static final int IFREQ_FLAGS_OFFSET = 16;
 
@@ -53,9 +59,11 @@ record TunLinks(LabTopology topology, Duration oneWayDelay) implements ZoneLinks
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment request = arena.allocate(IFREQ_BYTES, Long.BYTES);
             request.setString(0, DEVICE);
-            request.set(ValueLayout.JAVA_SHORT, IFREQ_FLAGS_OFFSET, IFF_TUN_WITHOUT_PACKET_INFO);
+            request.set(ValueLayout.JAVA_SHORT, IFREQ_FLAGS_OFFSET, (short) (IFF_TUN | IFF_NO_PI | IFF_VNET_HDR));
             int descriptor = Libc.open(Path.of("/dev/net/tun"), Libc.O_RDWR | Libc.O_NONBLOCK);
-            if (descriptor < 0 || Libc.ioctl(descriptor, TUNSETIFF, request.address()) != 0) {
+            if (descriptor < 0
+                    || Libc.ioctl(descriptor, TUNSETIFF, request.address()) != 0
+                    || Libc.ioctl(descriptor, TUNSETOFFLOAD, TUN_F_CSUM) != 0) {
                 throw new IllegalStateException("the kernel has no netem, and /dev/net/tun is not usable");
             }
             return descriptor;
