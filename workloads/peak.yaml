@@ -10,7 +10,7 @@ surge_duration: 0s             # whole seconds at the start of the measurement,
 surge_factor: 2                # in which the rate is multiplied by this
 
 connection_count: 64           # rounded up, so that every zone has the same number of clients
-senders_per_zone: 1            # threads
+senders_per_zone: 0            # threads; 0: one for each CPU that benchmarks/run gives them, otherwise 1
 timeout: 2s                    # of one request, with the client's own retries
 max_in_flight: 300000          # over all clients; further requests fail as overloaded
 

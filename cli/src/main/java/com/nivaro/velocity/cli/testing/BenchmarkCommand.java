@@ -99,7 +99,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
             CpuSet allCpus = CpuSet.getAllowedCpus();
             LocalCluster cluster = temporaryCluster.startCluster(resolveSettings(allCpus));
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
-            toolCpus.clients().pinCurrentProcess();
+            toolCpus.otherThreads().pinCurrentProcess();
             setup = describeCluster(cluster.getState().plan(), allCpus) + "; " + temporaryCluster.describeNetwork();
             System.out.println(setup);
             for (Workload workload : workloads) {

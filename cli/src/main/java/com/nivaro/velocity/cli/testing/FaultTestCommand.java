@@ -76,7 +76,7 @@ public final class FaultTestCommand implements Callable<Integer> {
                     shape.getSettings().withZoneRoundTrip(usesLoopback ? null : ClusterCommand.DEFAULT_ZONE_ROUND_TRIP),
                     FaultSuite.createNodeSettings(workload));
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
-            toolCpus.clients().pinCurrentProcess();
+            toolCpus.otherThreads().pinCurrentProcess();
             progress.printf(
                     "Seed %s, %s authorizations/s for %s s; %s%n",
                     workload.seed(), rate, workload.duration().toSeconds(), temporaryCluster.describeNetwork());

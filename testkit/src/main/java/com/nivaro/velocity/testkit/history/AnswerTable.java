@@ -130,6 +130,10 @@ final class AnswerTable {
         return partition == getPartition(row) ? getOffset(row) : 0;
     }
 
+    void reserveRows() {
+        table.reserveRows();
+    }
+
     int getRowCount() {
         return table.getRowCount();
     }

@@ -70,6 +70,14 @@ public final class History implements AutoCloseable {
         return merchantAnswers.getRowCount();
     }
 
+    /** Allocates memory ahead of the recording threads. */
+    public void reserveRows() {
+        events.table.reserveRows();
+        refunds.table.reserveRows();
+        cardAnswers.reserveRows();
+        merchantAnswers.reserveRows();
+    }
+
     public long getByteCount() {
         return events.table.getByteCount()
                 + refunds.table.getByteCount()

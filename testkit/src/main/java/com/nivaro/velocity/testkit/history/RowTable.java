@@ -12,8 +12,7 @@ import java.util.stream.IntStream;
  * size. Any thread may add a row; callers order their accesses to one row.
  */
 final class RowTable {
-    /** Small enough that zeroing a chunk does not delay a sender noticeably. */
-    private static final int CHUNK_BITS = 11;
+    private static final int CHUNK_BITS = 14;
 
     private static final int CHUNK_ROW_COUNT = 1 << CHUNK_BITS;
 
@@ -46,6 +45,12 @@ final class RowTable {
             allocateChunk(chunkIndex);
         }
         return row;
+    }
+
+    /** Allocates the next two chunks, so that their page faults do not delay the threads that add rows. */
+    void reserveRows() {
+        int firstIndex = getRowCount() >>> CHUNK_BITS;
+        IntStream.range(firstIndex, Math.min(firstIndex + 3, chunks.length())).forEach(this::allocateChunk);
     }
 
     private synchronized void allocateChunk(int chunkIndex) {

@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadFactory;
 
-/** The clients of a run, equally many per zone. Client i is in zone {@code i % zoneCount}. Thread-safe. */
+/**
+ * The clients of a run, equally many per zone. Client i is in zone {@code i % zoneCount}, and belongs to sender {@code i %
+ * senderCount}. Its I/O thread runs on that sender's CPU, so a request stays in one CPU's cache. Thread-safe.
+ */
 final class ClientPool implements AutoCloseable {
     private static final ThreadFactory DEFAULT_THREAD_FACTORY =
             Thread.ofPlatform().name("load-client-", 0).daemon().factory();
@@ -24,6 +27,8 @@ final class ClientPool implements AutoCloseable {
     private final List<String> zones;
     private final int partitionCount;
     private final int connectionsPerClient;
+    private final int clientCount;
+    private final int senderCount;
     private final List<VelocityClient> clients = new ArrayList<>();
 
     private ClientPool(Workload workload, LoadOptions options, VelocityClient discoveryClient) {
@@ -36,6 +41,13 @@ final class ClientPool implements AutoCloseable {
                 options.threadFactoryByZone().isEmpty()
                         ? layout.getNodes().stream().map(NodeAddress::zone).toList()
                         : options.threadFactoryByZone().keySet()));
+        int clientsPerZone = Math.max(
+                workload.sendersPerZone(),
+                Math.ceilDiv(workload.connectionCount(), connectionsPerClient * zones.size()));
+        clientCount = clientsPerZone * zones.size();
+        senderCount = Math.min(
+                clientCount,
+                workload.getSenderCount(zones.size(), options.senderCpus().getCount()));
     }
 
     static ClientPool connect(Workload workload, LoadOptions options) {
@@ -76,14 +88,15 @@ final class ClientPool implements AutoCloseable {
     }
 
     private void connectClients() {
-        int clientCount = Math.ceilDiv(workload.connectionCount(), connectionsPerClient * zones.size()) * zones.size();
+
         for (int index = 0; index < clientCount; index++) {
             clients.add(VelocityClient.builder()
                     .servers(options.servers())
                     .tls(options.tls())
                     .credential(options.credential())
                     .zone(zones.get(index % zones.size()))
-                    .threadFactory(getThreadFactory(index % zones.size()))
+                    .threadFactory(getThreadFactory(getSenderIndex(index)))
+                    .observer(null)
                     .timeout(workload.timeout())
                     .maxInFlight(Math.clamp(workload.maxInFlight() / clientCount, 1, MAX_IN_FLIGHT_PER_CLIENT))
                     .connect());
@@ -94,8 +107,19 @@ final class ClientPool implements AutoCloseable {
         return zones;
     }
 
-    ThreadFactory getThreadFactory(int zoneIndex) {
-        return options.threadFactoryByZone().getOrDefault(zones.get(zoneIndex), DEFAULT_THREAD_FACTORY);
+    /** Returns a factory of threads in the zone and on the CPU of a sender. */
+    ThreadFactory getThreadFactory(int senderIndex) {
+        String zone = zones.get(senderIndex % zones.size());
+        return options.senderCpus()
+                .pinThreads(options.threadFactoryByZone().getOrDefault(zone, DEFAULT_THREAD_FACTORY), senderIndex);
+    }
+
+    int getSenderCount() {
+        return senderCount;
+    }
+
+    int getSenderIndex(int clientIndex) {
+        return clientIndex % clientCount % senderCount;
     }
 
     /** Takes {@code index} modulo the number of clients. */

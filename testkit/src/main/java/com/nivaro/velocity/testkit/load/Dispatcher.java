@@ -12,10 +12,10 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests and measures each from its intended send time. Thread-safe. */
-record Dispatcher(RunClock clock, ClientPool clients, List<ZoneMetrics> metricsByZone, GapTracker gaps) {
+record Dispatcher(RunClock clock, ClientPool clients, List<ZoneMetrics> metricsBySender, GapTracker gaps) {
     /** Sends through the client that {@link ClientPool#getClient} returns for {@code clientIndex}. */
     <R> void sendRequest(Request<R> request, Series series, int clientIndex, long intendedNanos, long sentNanos) {
-        ZoneMetrics metrics = metricsByZone.get(clientIndex % metricsByZone.size());
+        ZoneMetrics metrics = metricsBySender.get(clients.getSenderIndex(clientIndex));
         metrics.recordSend(series, intendedNanos, sentNanos);
         // Unlike whenComplete, handle does not wrap each failure in an exception with a stack trace.
         request.sendAttempt(clients.getClient(clientIndex)).handle((answer, failure) -> {

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param threadFactoryByZone creates the threads of each client zone; if empty, every zone of the cluster gets clients
  *     on ordinary threads
  * @param progress receives one line per second
- * @param senderCpus each sender thread is pinned to one of them
+ * @param senderCpus each sender thread is pinned to one of them, together with its clients' I/O threads
  */
 public record LoadOptions(
         String servers,

@@ -2,6 +2,7 @@ package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.testkit.history.History;
 import com.nivaro.velocity.testkit.history.HistoryOptions;
+import com.nivaro.velocity.testkit.os.Scheduling;
 import com.nivaro.velocity.testkit.report.GapTracker;
 import com.nivaro.velocity.testkit.report.LoadInterval;
 import com.nivaro.velocity.testkit.report.LoadReport;
@@ -39,8 +40,9 @@ public final class LoadRun implements AutoCloseable {
     private LoadRun(Workload workload, LoadOptions options, ClientPool clients) {
         this.options = options;
         long runNonce = new SecureRandom().nextLong();
-        List<ZoneMetrics> metricsByZone =
-                clients.getZones().stream().map(_ -> new ZoneMetrics(workload)).toList();
+        List<ZoneMetrics> metricsBySender = Stream.generate(() -> new ZoneMetrics(workload))
+                .limit(clients.getSenderCount())
+                .toList();
         RunClock clock = RunClock.createStartingAfter(START_DELAY_MILLIS);
         KeySpace keys = new KeySpace(workload, clock.originMillis(), runNonce);
         HistoryOptions historyOptions = new HistoryOptions(
@@ -57,8 +59,8 @@ public final class LoadRun implements AutoCloseable {
                 new LatestAnswers());
         GapTracker gaps = new GapTracker(
                 clients.getPartitionCount(), workload.getMeasurementStartNanos(), workload.getEndNanos());
-        dispatcher = new Dispatcher(clock, clients, metricsByZone, gaps);
-        monitor = new ProgressMonitor(workload, clock, metricsByZone, options.progress());
+        dispatcher = new Dispatcher(clock, clients, metricsBySender, gaps);
+        monitor = new ProgressMonitor(workload, clock, metricsBySender, options.progress());
     }
 
     /** Connects the clients and starts the ramp-up. */
@@ -77,27 +79,28 @@ public final class LoadRun implements AutoCloseable {
 
     private void startThreads() {
         Workload workload = context.workload();
-        int zoneCount = dispatcher.clients().getZones().size();
-        int senderCount = zoneCount * workload.sendersPerZone();
+        int senderCount = dispatcher.clients().getSenderCount();
         List<AcknowledgedCharges> chargesBySender = Stream.generate(
                         () -> new AcknowledgedCharges(workload, senderCount))
                 .limit(senderCount)
                 .toList();
         SplittableRandom random = new SplittableRandom(workload.seed());
         for (int index = 0; index < senderCount; index++) {
-            Sender sender = new Sender(context, dispatcher, chargesBySender, index, random.split());
             int senderIndex = index;
-            ThreadFactory zoneThreadFactory = dispatcher.clients().getThreadFactory(index % zoneCount);
-            startThread(zoneThreadFactory, "load-sender-" + index, new FutureTask<>(() -> {
-                options.senderCpus().pinCurrentThread(senderIndex);
-                sender.run();
+            long seed = random.nextLong();
+            startThread(dispatcher.clients().getThreadFactory(index), "load-sender-" + index, new FutureTask<>(() -> {
+                if (options.senderCpus().getCount() > 0) {
+                    Scheduling.shortenTimeSlice();
+                }
+                // What a thread allocates itself shares no cache line with what another one writes.
+                new Sender(context, dispatcher, chargesBySender, senderIndex, new SplittableRandom(seed)).run();
                 return true;
             }));
         }
         senderThreads.addAll(threads);
         List<Future<?>> senders = List.copyOf(tasks);
         startThread(Thread::new, "load-progress", new FutureTask<>(() -> {
-            monitor.monitorTraffic(() -> senders.stream().allMatch(Future::isDone));
+            monitor.monitorTraffic(() -> senders.stream().allMatch(Future::isDone), context.history()::reserveRows);
             return true;
         }));
     }
@@ -120,7 +123,7 @@ public final class LoadRun implements AutoCloseable {
     public LoadInterval finishInterval() {
         long lateCount = 0;
         long errorCount = 0;
-        for (ZoneMetrics zone : dispatcher.metricsByZone()) {
+        for (ZoneMetrics zone : dispatcher.metricsBySender()) {
             errorCount += zone.getErrorCount();
             for (Series series : Series.getRequests()) {
                 lateCount += zone.getRecorder(series).getMeasuredLateCount();

@@ -28,7 +28,7 @@ public final class ProgressMonitor {
     private final List<ZoneMetrics> zones;
     private final PrintStream out;
     private final Histogram authorizations = SeriesRecorder.createHistogram();
-    private final Histogram otherSeries = SeriesRecorder.createHistogram();
+    private final Histogram earlierAuthorizations = SeriesRecorder.createHistogram();
     private final List<Second> seconds = new ArrayList<>();
     private long previousErrorCount;
 
@@ -39,12 +39,16 @@ public final class ProgressMonitor {
         this.out = out;
     }
 
-    /** Runs until sending has ended and no request is pending. Throws if the client never completes a request. */
-    public void monitorTraffic(BooleanSupplier isSendingDone) throws InterruptedException {
+    /**
+     * Runs until sending has ended and no request is pending, and calls {@code housekeeping} about every 20 ms. Throws if
+     * the client never completes a request.
+     */
+    public void monitorTraffic(BooleanSupplier isSendingDone, Runnable housekeeping) throws InterruptedException {
         long startNanos = workload.getMeasurementStartNanos();
         long deadlineNanos = workload.getEndNanos() + 2 * workload.timeout().toNanos() + COMPLETION_MARGIN_NANOS;
         int second = (int) Math.floorDiv(-startNanos, SECOND_NANOS);
         while (!isSendingDone.getAsBoolean() || getPendingCount() > 0) {
+            housekeeping.run();
             long nowNanos = clock.getNanos();
             if (nowNanos > deadlineNanos) {
                 throw new IllegalStateException(
@@ -82,12 +86,12 @@ public final class ProgressMonitor {
 
     private Second collectSecond(int second) {
         authorizations.reset();
-        otherSeries.reset();
         for (ZoneMetrics zone : zones) {
-            for (Series series : Series.values()) {
-                zone.getRecorder(series).collectInterval(series.isAuthorization() ? authorizations : otherSeries);
-            }
+            Series.getAuthorizations()
+                    .forEach(series -> zone.getRecorder(series).addValuesTo(authorizations));
         }
+        authorizations.subtract(earlierAuthorizations);
+        earlierAuthorizations.add(authorizations);
         long errorCount = zones.stream().mapToLong(ZoneMetrics::getErrorCount).sum();
         LoadReport.Latency latency = ReportBuilder.summarizeHistogram(authorizations, 0);
         Second entry = new Second(

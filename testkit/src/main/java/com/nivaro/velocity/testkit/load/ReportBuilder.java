@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.HdrHistogram.Histogram;
 
 /** Turns the measurements and the checked history of a finished run into a {@link LoadReport}. */
@@ -38,7 +39,7 @@ public final class ReportBuilder {
     ReportBuilder(RunContext context, Dispatcher dispatcher) {
         this.context = context;
         this.dispatcher = dispatcher;
-        this.zones = dispatcher.metricsByZone();
+        this.zones = dispatcher.metricsBySender();
     }
 
     LoadReport buildReport(List<Second> timeSeries, long unknownOutcomeCount) {
@@ -144,11 +145,15 @@ public final class ReportBuilder {
         return (double) latency.lateCount() / Math.max(1, latency.count());
     }
 
-    public static Map<String, Latency> summarizeZones(List<String> zoneNames, List<ZoneMetrics> zones) {
+    /** The metrics at index i belong to the zone at i modulo the number of zones. */
+    public static Map<String, Latency> summarizeZones(List<String> zoneNames, List<ZoneMetrics> metricsBySender) {
         Map<String, Latency> latencyByZone = new LinkedHashMap<>();
-        for (int index = 0; index < zones.size(); index++) {
-            latencyByZone.put(
-                    zoneNames.get(index), summarizeSeries(List.of(zones.get(index)), Series.getAuthorizations()));
+        for (int zoneIndex = 0; zoneIndex < zoneNames.size(); zoneIndex++) {
+            List<ZoneMetrics> metrics = IntStream.iterate(
+                            zoneIndex, index -> index < metricsBySender.size(), index -> index + zoneNames.size())
+                    .mapToObj(metricsBySender::get)
+                    .toList();
+            latencyByZone.put(zoneNames.get(zoneIndex), summarizeSeries(metrics, Series.getAuthorizations()));
         }
         return latencyByZone;
     }

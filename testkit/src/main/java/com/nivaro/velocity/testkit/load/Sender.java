@@ -8,6 +8,7 @@ import com.nivaro.velocity.testkit.workload.Transaction;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 
 /** One thread's part of the traffic: a Poisson process that never waits for an answer. Ends early if interrupted. */
 final class Sender implements Runnable {
@@ -47,7 +48,7 @@ final class Sender implements Runnable {
         senderCount = chargesBySender.size();
         zoneCount = dispatcher.clients().getZones().size();
         clientCount = dispatcher.clients().getClientCount();
-        clientIndex = senderIndex % clientCount;
+        clientIndex = senderIndex;
         arrivals = new ArrivalProcess(workload, context.clock(), random);
         requestsPerAuthorization = 1 + workload.cardReadRatio() + workload.merchantReadRatio() + workload.refundRatio();
     }
@@ -59,7 +60,7 @@ final class Sender implements Runnable {
 
     private void sendArrival(long dueNanos, long nowNanos) {
         if (nowNanos >= clientSwitchNanos) {
-            clientIndex = (clientIndex + zoneCount) % clientCount;
+            clientIndex = clientIndex + senderCount < clientCount ? clientIndex + senderCount : senderIndex;
             clientSwitchNanos = nowNanos + ArrivalProcess.MIN_PARK_NANOS;
         }
         double choice = random.nextDouble() * requestsPerAuthorization - 1;
@@ -91,7 +92,7 @@ final class Sender implements Runnable {
                 ? chargesBySender.get(random.nextInt(senderCount)).pickLatestCharge(random)
                 : null;
         boolean allowsStale = choice < workload.tokenReadShare() + workload.staleReadShare();
-        Transaction transaction = charge == null ? pickRecentOrNewTransaction() : charge.transaction();
+
         Series series;
         if (charge != null) {
             series = isMerchant ? Series.MERCHANT_TOKEN : Series.CARD_TOKEN;
@@ -107,19 +108,19 @@ final class Sender implements Runnable {
         AggregateRead read = other != null
                 ? new AggregateRead(context, isMerchant, other.key(), maxStalenessMillis, other.answer())
                         .allowPartialAnswer()
-                : new AggregateRead(
-                        context,
-                        isMerchant,
-                        isMerchant ? transaction.merchant() : transaction.card(),
-                        maxStalenessMillis,
-                        charge == null ? null : charge.result());
+                : new AggregateRead(context, isMerchant, pickKey(isMerchant, charge), maxStalenessMillis, charge);
         dispatcher.sendRequest(read, series, clientIndex, dueNanos, nowNanos);
     }
 
-    /** Half of the keys were written in the last seconds; the other half are drawn anew, and most are not cached. */
-    private Transaction pickRecentOrNewTransaction() {
+    /** Without {@code charge}, half of the keys were written in the last seconds, and the others are drawn anew. */
+    private int pickKey(boolean isMerchant, @Nullable Charge charge) {
+        if (charge != null) {
+            return isMerchant ? charge.merchant() : charge.card();
+        }
         long recentCount = getRecentTransactionCount();
-        return createTransaction(Math.max(0, transactionCount + random.nextLong(-recentCount, recentCount)));
+        Transaction transaction =
+                createTransaction(Math.max(0, transactionCount + random.nextLong(-recentCount, recentCount)));
+        return isMerchant ? transaction.merchant() : transaction.card();
     }
 
     private void sendRefunds(long dueNanos) {

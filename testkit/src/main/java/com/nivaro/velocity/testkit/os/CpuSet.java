@@ -4,6 +4,7 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +59,14 @@ public record CpuSet(List<Integer> cpus) {
                 throw new IllegalStateException("cannot pin a thread to cpu=" + cpu);
             }
         }
+    }
+
+    /** Returns a factory whose threads call {@link #pinCurrentThread} first. */
+    public ThreadFactory pinThreads(ThreadFactory factory, int index) {
+        return task -> factory.newThread(() -> {
+            pinCurrentThread(index);
+            task.run();
+        });
     }
 
     /** Pins every thread of this process, and thereby those that it starts later. */

@@ -40,6 +40,8 @@ public final class Libc {
     private static final MemorySegment KILL = findFunction("kill");
     private static final MemorySegment SCHED_SETAFFINITY = findFunction("sched_setaffinity");
 
+    private static final MemorySegment SYSCALL = findFunction("syscall");
+
     private Libc() {}
 
     public static int open(Path path, int flags) {
@@ -84,6 +86,13 @@ public final class Libc {
     /** Pins the calling thread. */
     public static int setAffinity(MemorySegment cpuMask) {
         return callFunction(DOWNCALL, SCHED_SETAFFINITY, 0, cpuMask.byteSize(), cpuMask.address());
+    }
+
+    /** Sets the {@code sched_attr} of the calling thread. */
+    public static int setSchedulingAttributes(MemorySegment attributes) {
+        // The C library has no function for this system call before glibc 2.41.
+        int number = System.getProperty("os.arch").equals("amd64") ? 314 : 274;
+        return callFunction(VARIADIC_DOWNCALL, SYSCALL, number, 0, attributes.address());
     }
 
     private static MemorySegment findFunction(String name) {

@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.load.ProgressMonitor;
 import com.nivaro.velocity.testkit.load.ReportBuilder;
+import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
 import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
@@ -22,12 +23,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicIntegerArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 public final class PeerRun {
     /** A peer may expire a charge this much too early, because of its event time and of 10 s buckets. */
     private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(10);
+
+    /** Keeps the counters of two senders in separate cache lines. */
+    private static final int COUNTER_STRIDE = 32;
 
     /** The client of a zone, and the factory of threads in that zone. */
     public record Zone(String name, PeerClient client, ThreadFactory threadFactory) {}
@@ -57,23 +61,35 @@ public final class PeerRun {
     private final Workload workload;
     private final List<Zone> zones;
     private final PrintStream progress;
-    private final List<ZoneMetrics> metricsByZone;
+    private final CpuSet senderCpus;
+    private final List<ZoneMetrics> metricsBySender;
     private final RunClock clock;
     private final KeySpace keys;
     private final TransactionSource transactions;
     private final long checkEndNanos;
     private final SerialOrderChecker checker = new SerialOrderChecker();
-    private final AtomicInteger inFlightCount = new AtomicInteger();
+    /** At {@code senderIndex * COUNTER_STRIDE}. */
+    private final AtomicIntegerArray inFlightCounts;
+
     private final LongAdder measuredAnswerCount = new LongAdder();
     private final AtomicBoolean hasPrintedFailure = new AtomicBoolean();
     private final CompletableFuture<Void> traffic;
 
-    /** Starts the traffic. */
     public PeerRun(Workload workload, List<Zone> zones, PrintStream progress) {
+        this(workload, zones, progress, CpuSet.UNPINNED);
+    }
+
+    /** Starts the traffic. Each sender thread is pinned to one of {@code senderCpus}. */
+    public PeerRun(Workload workload, List<Zone> zones, PrintStream progress, CpuSet senderCpus) {
+        this.senderCpus = senderCpus;
         this.workload = workload;
         this.zones = List.copyOf(zones);
         this.progress = progress;
-        metricsByZone = zones.stream().map(_ -> new ZoneMetrics(workload)).toList();
+        int senderCount = workload.getSenderCount(zones.size(), senderCpus.getCount());
+        metricsBySender = Stream.generate(() -> new ZoneMetrics(workload))
+                .limit(senderCount)
+                .toList();
+        inFlightCounts = new AtomicIntegerArray(senderCount * COUNTER_STRIDE);
         clock = RunClock.createStartingAfter(LoadRun.START_DELAY_MILLIS);
         keys = new KeySpace(workload, clock.originMillis(), new SecureRandom().nextLong());
         transactions = new TransactionSource(workload);
@@ -94,26 +110,30 @@ public final class PeerRun {
         traffic.join();
         double durationSeconds = (double) workload.duration().toNanos() / 1e9;
         List<String> limitFailures = ReportBuilder.findLimitFailures(
-                ReportBuilder.summarizeZones(zones.stream().map(Zone::name).toList(), metricsByZone),
-                ReportBuilder.summarizeSeries(metricsByZone, Set.of(Series.BURST_AUTHORIZATION)),
-                ReportBuilder.findWorstIntervalLateShare(metricsByZone, (int) Math.ceil(durationSeconds)));
+                ReportBuilder.summarizeZones(zones.stream().map(Zone::name).toList(), metricsBySender),
+                ReportBuilder.summarizeSeries(metricsBySender, Set.of(Series.BURST_AUTHORIZATION)),
+                ReportBuilder.findWorstIntervalLateShare(metricsBySender, (int) Math.ceil(durationSeconds)));
         return new Report(
-                ReportBuilder.summarizeSeries(metricsByZone, Series.getAuthorizations()),
+                ReportBuilder.summarizeSeries(metricsBySender, Series.getAuthorizations()),
                 measuredAnswerCount.doubleValue() / durationSeconds,
                 limitFailures.isEmpty(),
-                ReportBuilder.isSendDelayValid(ReportBuilder.summarizeSeries(metricsByZone, Set.of(Series.SEND_DELAY))),
+                ReportBuilder.isSendDelayValid(
+                        ReportBuilder.summarizeSeries(metricsBySender, Set.of(Series.SEND_DELAY))),
                 checker.getAnswerCount(),
                 checker.countWrongAnswers());
     }
 
     private CompletableFuture<Void> startThreads() {
-        int senderCount = zones.size() * workload.sendersPerZone();
+        int senderCount = metricsBySender.size();
         SplittableRandom seedSource = new SplittableRandom(workload.seed());
         List<CompletableFuture<Void>> senders = new ArrayList<>();
         for (int index = 0; index < senderCount; index++) {
-            ThreadFactory threadFactory = zones.get(index % zones.size()).threadFactory();
+            ThreadFactory threadFactory =
+                    senderCpus.pinThreads(zones.get(index % zones.size()).threadFactory(), index);
+            int senderIndex = index;
+            long seed = seedSource.nextLong();
             senders.add(CompletableFuture.runAsync(
-                    new ZoneSender(index, senderCount, seedSource.split()),
+                    () -> new ZoneSender(senderIndex, senderCount, new SplittableRandom(seed)).run(),
                     task -> threadFactory.newThread(task).start()));
         }
         CompletableFuture<Void> sending = CompletableFuture.allOf(senders.toArray(CompletableFuture<?>[]::new));
@@ -123,29 +143,30 @@ public final class PeerRun {
 
     private void monitorTraffic(CompletableFuture<Void> sending) {
         try {
-            new ProgressMonitor(workload, clock, metricsByZone, progress).monitorTraffic(sending::isDone);
+            new ProgressMonitor(workload, clock, metricsBySender, progress).monitorTraffic(sending::isDone, () -> {});
         } catch (InterruptedException exception) {
             throw new IllegalStateException("the progress monitor was interrupted", exception);
         }
         sending.join();
     }
 
-    private void sendCharge(Charge charge, int card, int zoneIndex, long dueNanos, long nowNanos) {
-        ZoneMetrics metrics = metricsByZone.get(zoneIndex);
+    private void sendCharge(Charge charge, int card, int senderIndex, long dueNanos, long nowNanos) {
+        ZoneMetrics metrics = metricsBySender.get(senderIndex);
         Series series = keys.isBurstCard(card) ? Series.BURST_AUTHORIZATION : Series.ORDINARY_AUTHORIZATION;
         metrics.recordSend(series, dueNanos, nowNanos);
-        if (inFlightCount.get() >= workload.maxInFlight()) {
+        if (inFlightCounts.get(senderIndex * COUNTER_STRIDE)
+                >= Math.ceilDiv(workload.maxInFlight(), metricsBySender.size())) {
             metrics.recordError(series, ErrorCode.OVERLOADED, dueNanos, nowNanos);
             return;
         }
-        inFlightCount.incrementAndGet();
+        inFlightCounts.incrementAndGet(senderIndex * COUNTER_STRIDE);
         boolean isChecked = keys.isVerifiedCard(card) && nowNanos < checkEndNanos;
         if (isChecked) {
             checker.recordAttempt(charge);
         }
-        zones.get(zoneIndex).client().authorizeCharge(charge).handle((totals, failure) -> {
+        zones.get(senderIndex % zones.size()).client().authorizeCharge(charge).handle((totals, failure) -> {
             long receivedNanos = clock.getNanos();
-            inFlightCount.decrementAndGet();
+            inFlightCounts.decrementAndGet(senderIndex * COUNTER_STRIDE);
             if (totals == null) {
                 printFirstFailure(failure);
                 metrics.recordError(series, ErrorCode.OUTCOME_UNKNOWN, dueNanos, receivedNanos);
@@ -161,9 +182,9 @@ public final class PeerRun {
         if (isChecked && receivedNanos < checkEndNanos) {
             checker.recordAnswer(charge, totals);
         }
-        if (receivedNanos >= workload.getMeasurementStartNanos() && receivedNanos < workload.getEndNanos()) {
-            measuredAnswerCount.increment();
-        }
+        // Without a branch, which would deoptimize this code when the measurement starts.
+        long sinceStartNanos = receivedNanos - workload.getMeasurementStartNanos();
+        measuredAnswerCount.add((~sinceStartNanos & (receivedNanos - workload.getEndNanos())) >>> (Long.SIZE - 1));
     }
 
     private void printFirstFailure(@Nullable Throwable failure) {
@@ -194,21 +215,17 @@ public final class PeerRun {
         private void sendArrival(long dueNanos, long nowNanos) {
             Transaction transaction = transactions.createTransaction(transactionCount++ * senderCount + senderIndex);
             Charge charge = new Charge(
-                    UUID.fromString(keys.getEventId(transaction.index())),
-                    Long.parseLong(keys.getCardNumber(transaction.card())),
-                    Long.parseLong(keys.getMerchantId(transaction.merchant())),
+                    keys.getBinaryEventId(transaction.index()),
+                    keys.getBinaryCardNumber(transaction.card()),
+                    keys.getBinaryMerchantId(transaction.merchant()),
                     transaction.amount(),
                     arrivals.drawEventTimeMillis(dueNanos));
-            sendCharge(charge, transaction.card(), senderIndex % zones.size(), dueNanos, nowNanos);
+            sendCharge(charge, transaction.card(), senderIndex, dueNanos, nowNanos);
             if (random.nextDouble() < workload.retryShare()) {
                 arrivals.scheduleRetry(
                         dueNanos,
                         (retryDueNanos, retryNowNanos) -> sendCharge(
-                                charge,
-                                transaction.card(),
-                                random.nextInt(zones.size()),
-                                retryDueNanos,
-                                retryNowNanos));
+                                charge, transaction.card(), random.nextInt(senderCount), retryDueNanos, retryNowNanos));
             }
         }
     }

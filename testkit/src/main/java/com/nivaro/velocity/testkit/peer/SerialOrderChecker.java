@@ -7,8 +7,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * empty, and none of its charges may have left the window. Thread-safe.
  */
 final class SerialOrderChecker {
-    private final Map<UUID, Attempts> attemptsById = new HashMap<>();
+    /** An answer, or the sending of an attempt if {@code totals} is null. */
+    private record Observation(Charge charge, @Nullable Totals totals) {}
+
+    /** Indexed only after the traffic, because the growth of a hash table would delay a sender. */
+    private final Queue<Observation> observations = new ConcurrentLinkedQueue<>();
 
     private static final class Attempts {
         final Charge charge;
@@ -28,21 +34,31 @@ final class SerialOrderChecker {
         }
     }
 
-    synchronized void recordAttempt(Charge charge) {
-        getAttempts(charge).sentCount++;
+    void recordAttempt(Charge charge) {
+        observations.add(new Observation(charge, null));
     }
 
-    synchronized void recordAnswer(Charge charge, Totals totals) {
-        getAttempts(charge).answers.add(totals);
+    void recordAnswer(Charge charge, Totals totals) {
+        observations.add(new Observation(charge, totals));
     }
 
-    synchronized long getAnswerCount() {
-        return attemptsById.values().stream()
-                .mapToLong(attempts -> attempts.answers.size())
-                .sum();
+    long getAnswerCount() {
+        return observations.stream()
+                .filter(observation -> observation.totals() != null)
+                .count();
     }
 
-    synchronized long countWrongAnswers() {
+    long countWrongAnswers() {
+        Map<UUID, Attempts> attemptsById = new HashMap<>();
+        for (Observation observation : observations) {
+            Attempts attempts =
+                    attemptsById.computeIfAbsent(observation.charge().id(), _ -> new Attempts(observation.charge()));
+            if (observation.totals() == null) {
+                attempts.sentCount++;
+            } else {
+                attempts.answers.add(observation.totals());
+            }
+        }
         Map<Long, List<Attempts>> chargesByCard = new HashMap<>();
         for (Attempts attempts : attemptsById.values()) {
             chargesByCard
@@ -52,10 +68,6 @@ final class SerialOrderChecker {
         return chargesByCard.values().stream()
                 .mapToLong(SerialOrderChecker::countWrongAnswersOfCard)
                 .sum();
-    }
-
-    private Attempts getAttempts(Charge charge) {
-        return attemptsById.computeIfAbsent(charge.id(), _ -> new Attempts(charge));
     }
 
     private static long countWrongAnswersOfCard(List<Attempts> charges) {

@@ -9,7 +9,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
 
-/** The measurements of one client zone. A request belongs to the second in which it was due. Thread-safe. */
+/**
+ * The measurements of one sender's clients, which are in one zone. A request belongs to the second in which it was due.
+ * Thread-safe.
+ */
 public final class ZoneMetrics {
     /** The share of an interval's authorizations that may be late. */
     public static final double MAX_INTERVAL_LATE_SHARE = 0.01;
@@ -29,7 +32,6 @@ public final class ZoneMetrics {
     private final LongAdder measuredFailedAuthorizationCount = new LongAdder();
     private final LongAdder surgeAnswerCount = new LongAdder();
     private final LongAdder errorCount = new LongAdder();
-    private final LongAdder pendingCount = new LongAdder();
 
     public ZoneMetrics(Workload workload) {
         measurementStartNanos = workload.getMeasurementStartNanos();
@@ -57,7 +59,7 @@ public final class ZoneMetrics {
     }
 
     public void recordSend(Series series, long intendedNanos, long sentNanos) {
-        pendingCount.increment();
+
         getRecorder(Series.SEND_DELAY).recordValue(intendedNanos, sentNanos - intendedNanos);
         if (series.isAuthorization()) {
             authorizationCountBySecond.incrementAndGet(getSecondIndex(intendedNanos));
@@ -73,11 +75,11 @@ public final class ZoneMetrics {
 
     /** Ends a request. Everything that its callback wrote before is visible once {@link #getPendingCount} is 0. */
     public void recordAnswer(Series series, long intendedNanos, long receivedNanos) {
-        boolean isLate = getRecorder(series).recordValue(intendedNanos, receivedNanos - intendedNanos);
-        if (isLate && series.isAuthorization()) {
+        SeriesRecorder recorder = getRecorder(series);
+        if (recorder.isLate(receivedNanos - intendedNanos) && series.isAuthorization()) {
             lateCountBySecond.incrementAndGet(getSecondIndex(intendedNanos));
         }
-        pendingCount.decrement();
+        recorder.recordValue(intendedNanos, receivedNanos - intendedNanos);
     }
 
     /** Ends a request that failed. It counts as at least a timeout, so a fast refusal improves no percentile. */
@@ -111,7 +113,10 @@ public final class ZoneMetrics {
     }
 
     public long getPendingCount() {
-        return pendingCount.sum();
+        long endedCount = Series.getRequests().stream()
+                .mapToLong(series -> getRecorder(series).getCount())
+                .sum();
+        return getRecorder(Series.SEND_DELAY).getCount() - endedCount;
     }
 
     /** Returns the authorizations that were due in {@code second}, which is negative before the measurement. */

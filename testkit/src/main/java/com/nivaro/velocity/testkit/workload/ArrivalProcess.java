@@ -35,6 +35,7 @@ public final class ArrivalProcess {
 
     /** Runs {@code action} at {@code rate} per second until the workload ends or the thread is interrupted. */
     public void generateArrivals(double rate, SendAction action) {
+
         double meanIntervalNanos = 1e9 / rate;
         double rampUpNanos = (double) workload.rampUp().toNanos();
         long endNanos = workload.getEndNanos();

@@ -58,36 +58,47 @@ public final class KeySpace implements KeyNames {
 
     @Override
     public String getCardNumber(int card) {
-        return formatKey(card, isVerifiedCard(card), cardNonce);
+        return Long.toString(getBinaryCardNumber(card));
+    }
+
+    public long getBinaryCardNumber(int card) {
+        return scrambleKey(card, isVerifiedCard(card), cardNonce);
     }
 
     @Override
     public String getMerchantId(int merchant) {
-        return formatKey(merchant, isVerifiedMerchant(merchant), merchantNonce);
+        return Long.toString(getBinaryMerchantId(merchant));
     }
 
-    private static String formatKey(int key, boolean isVerified, long nonce) {
+    public long getBinaryMerchantId(int merchant) {
+        return scrambleKey(merchant, isVerifiedMerchant(merchant), merchantNonce);
+    }
+
+    private static long scrambleKey(int key, boolean isVerified, long nonce) {
         long leadingDigit = isVerified ? VERIFIED_LEADING_DIGIT : SHARED_LEADING_DIGIT;
-        long number = (key * NUMBER_MULTIPLIER + (isVerified ? nonce : 0)) % NUMBER_RANGE;
-        return Long.toString(leadingDigit * NUMBER_RANGE + number);
+        return leadingDigit * NUMBER_RANGE + (key * NUMBER_MULTIPLIER + (isVerified ? nonce : 0)) % NUMBER_RANGE;
     }
 
     @Override
     public String getEventId(long eventIndex) {
+        return getBinaryEventId(eventIndex).toString();
+    }
+
+    public UUID getBinaryEventId(long eventIndex) {
         SplittableRandom random = new SplittableRandom(eventNonce + eventIndex);
         long highBits = random.nextLong();
         if (workload.timeOrderedIds()) {
             long nominalMillis = originMillis + (long) (eventIndex * 1000.0 / workload.rate());
-            return formatUuid(7, nominalMillis << 16 | highBits >>> 48, random.nextLong());
+            return createUuid(7, nominalMillis << 16 | highBits >>> 48, random.nextLong());
         }
-        return formatUuid(4, highBits, random.nextLong());
+        return createUuid(4, highBits, random.nextLong());
     }
 
     /** The key is a random UUID from which {@link #findRefundRow} can recover {@code refundRow}. */
     @Override
     public String getIdempotencyKey(int refundRow) {
         long highBits = new SplittableRandom(refundNonce + refundRow).nextLong();
-        return formatUuid(4, highBits, computeRowMask(highBits) ^ refundRow);
+        return createUuid(4, highBits, computeRowMask(highBits) ^ refundRow).toString();
     }
 
     /** Returns the row of an idempotency key of this run, and {@link #NO_ROW} for any other string. */
@@ -106,7 +117,7 @@ public final class KeySpace implements KeyNames {
         return new SplittableRandom(highBits >>> 16).nextLong();
     }
 
-    private static String formatUuid(long version, long highBits, long lowBits) {
-        return new UUID((highBits & ~0xF000L) | version << 12, (lowBits & (-1L >>> 2)) | Long.MIN_VALUE).toString();
+    private static UUID createUuid(long version, long highBits, long lowBits) {
+        return new UUID((highBits & ~0xF000L) | version << 12, (lowBits & (-1L >>> 2)) | Long.MIN_VALUE);
     }
 }

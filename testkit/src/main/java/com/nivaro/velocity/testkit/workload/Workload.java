@@ -65,7 +65,7 @@ public record Workload(
         requireRange("surge_duration in ms beyond whole seconds", surgeDuration.toMillisPart(), 0, 0);
         requireRange("surge_factor", surgeFactor, 1, 100);
         requireRange("connection_count", connectionCount, 1, 100_000);
-        requireRange("senders_per_zone", sendersPerZone, 1, 64);
+        requireRange("senders_per_zone", sendersPerZone, 0, 64);
         requireRange("timeout in ms", timeout.toMillis(), 1, MAX_MILLIS);
         requireRange("max_in_flight", maxInFlight, 1, MAX_COUNT);
         requireRange("card_count", cardCount, 1, MAX_COUNT);
@@ -109,6 +109,11 @@ public record Workload(
      */
     public static Workload load(@Nullable Path file, Map<String, String> overrides) {
         return WorkloadReader.readWorkload(file, overrides);
+    }
+
+    /** Returns a multiple of {@code zoneCount}. {@code cpuCount} is the number of CPUs for senders, or 0 if unpinned. */
+    public int getSenderCount(int zoneCount, int cpuCount) {
+        return zoneCount * (sendersPerZone > 0 ? sendersPerZone : Math.max(1, cpuCount / zoneCount));
     }
 
     public long getMeasurementStartNanos() {

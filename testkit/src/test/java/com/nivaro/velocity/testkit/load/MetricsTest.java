@@ -30,7 +30,7 @@ class MetricsTest {
 
     private Latency summarizeAuthorizations() {
         SeriesRecorder recorder = metrics.getRecorder(ORDINARY_AUTHORIZATION);
-        recorder.collectInterval(SeriesRecorder.createHistogram());
+
         return ReportBuilder.summarizeHistogram(recorder.getMeasured(), recorder.getMeasuredLateCount());
     }
 
