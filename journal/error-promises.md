@@ -51,7 +51,7 @@ Each fault was put back, one at a time. The simulator stops after about ten fail
 |---|---|---|
 | A duplicate has the current values | 12 of 12 | Against nodes of 0.1.0: 632 `REPLAY_MISMATCH` and 632 `WRONG_AGGREGATES` |
 | Only the answering replica stores the values | 12 of 14 | Not run |
-| A conflict is not final | 11 of 27 | Not run: load runs have no retention. `EventCheckTest` covers the rule |
+| A conflict is not final | 11 of 27 | Missed at first, because no stream had a retention. The fault suite now adds one: 1 `REFUSED_WRITE_APPLIED` in 15 s at 300/s, and none without the fault |
 | A dropped decision binds its key | 12 of 12, with schema changes | Against nodes of 0.1.0: 1 `REFUSED_WRITE_APPLIED` |
 | An included key fails a stored append | Does not run the client | 1 `REFUSED_WRITE_APPLIED` |
 | A logged request is refused with `no_quorum` | 11 of 38 | Not run |

@@ -1,13 +1,14 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.testkit.load.AggregateCopies;
+import com.nivaro.velocity.testkit.load.ExpiredConflictProbe;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 
 /**
  * The schemas that the suite applies. Each adds or redefines one of the {@link AggregateCopies}, and may drop another. The
- * first also adds a field and a decision. The later ones make that field a key and drop the decision, which gives the
+ * first also adds a field, a decision and a stream with a retention. The later ones make that field a key and drop the decision, which gives the
  * final audit writes that can be refused.
  */
 final class SchemaSequence {
@@ -31,11 +32,12 @@ final class SchemaSequence {
         }
         filterByCopyId.put(random.nextInt(MAX_COPY_COUNT), ++schemaCount);
         String text = addDeclaration(AggregateCopies.addCopies(initialText, filterByCopyId), "fields", FIELD);
+        text = addDeclaration(text, "streams", ExpiredConflictProbe.STREAM_DECLARATION);
         return schemaCount == 1 ? addDeclaration(text, "decisions", DECISION) : addDeclaration(text, "aggregates", KEY);
     }
 
     /** Inserts a line with the indentation of the first member of {@code section}. */
     private static String addDeclaration(String text, String section, String declaration) {
-        return text.replaceFirst("(?m)^ +%s:\\n( +)".formatted(section), "$0%s\n$1".formatted(declaration));
+        return text.replaceFirst("(?m)^ *%s:\\n( +)".formatted(section), "$0%s\n$1".formatted(declaration));
     }
 }

@@ -39,6 +39,9 @@ final class RefusalProbes {
                 addAppendWithEmptyKey(key);
             }
         }
+        if (schema.streams().stream().anyMatch(other -> other.name().equals(ExpiredConflictProbe.STREAM))) {
+            writes.add(new ExpiredConflictProbe(context));
+        }
         if (context.history().getRefunds().getRowCount() > 0) {
             stream.decisions().forEach(this::addDecisionWithoutParameters);
         }
