@@ -2,28 +2,23 @@ package com.nivaro.velocity.engine;
 
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.engine.delta.DeltaDestination;
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.delta.ShardDeltas;
 import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.codec.ByteReader;
-import java.util.function.IntFunction;
-import org.jspecify.annotations.Nullable;
 
 /** Reads the envelope of a message from another node or shard, and passes the message to its receiver. */
 final class PeerDispatcher {
     private final ShardContext context;
     private final ReplicaSet replicas;
     private final InputClock inputClock;
-    private final SourceProofRounds rounds;
-    private final IntFunction<@Nullable DeltaDestination> destinations;
+    private final ShardDeltas deltas;
 
-    PeerDispatcher(ShardContext context, ReplicaSet replicas, InputClock inputClock, SourceProofRounds rounds) {
+    PeerDispatcher(ShardContext context, ReplicaSet replicas, InputClock inputClock, ShardDeltas deltas) {
         this.context = context;
         this.replicas = replicas;
         this.inputClock = inputClock;
-        this.rounds = rounds;
-        destinations = replicas::findReplica;
+        this.deltas = deltas;
     }
 
     void receivePeerFrame(ByteReader frame) {
@@ -39,6 +34,11 @@ final class PeerDispatcher {
             context.clockSampler().receiveRequest(fromNodeId, partition, frame);
             return;
         }
+        if (type == PeerMessageType.ROUND_REQUEST) {
+            context.messenger().acceptBroadcast(type, fromNodeId, frame);
+            deltas.receiveRoundRequest(fromNodeId, frame, inputClock.readNanos());
+            return;
+        }
         if (replica == null) {
             ShardConfig config = context.config();
             if (layout.hasReplica(partition, config.nodeId())
@@ -49,23 +49,22 @@ final class PeerDispatcher {
         }
         switch (type) {
             case REPLICATION -> replica.getRaft().receiveMessage(fromNodeId, frame, inputClock.readNanos());
-            case CLOCK_REQUEST -> {}
+            case CLOCK_REQUEST, ROUND_REQUEST -> {}
             case CLOCK_REPLY -> context.clockSampler().receiveReply(fromNodeId, frame);
             case DIGEST_SAMPLE ->
                 replica.getReplicaState()
                         .getDigestComparison()
                         .receiveSample(fromNodeId, frame, inputClock.readNanos());
-            case DELTA_BATCH -> replica.receiveDeltaBatch(frame, inputClock.readNanos());
-            case DELIVERED_DELTAS -> replica.getDeltaSource().getTrimmer().receiveDeliveries(frame);
+            case DELTA_BATCH -> replica.getDeltas().receiveBatch(frame, inputClock.readNanos());
+            case DELIVERED_DELTAS -> replica.getDeltas().receiveDeliveries(frame);
             case FORWARDED_WRITES ->
                 replica.getWrites()
                         .getForwardedWriteReceiver()
                         .receiveWrites(fromNodeId, frame, inputClock.readNanos());
             case LOGGED_WRITES -> replica.getWrites().getForwarder().receiveLoggedWrites(frame, inputClock.readNanos());
             case REFUSED_WRITES -> replica.getWrites().getForwarder().receiveRefusals(frame, replica.getState());
-            case SOURCE_PROOF_REQUEST ->
-                replica.getDeltaSource().receiveProofRequest(fromNodeId, frame, inputClock.readNanos());
-            case SOURCE_PROOF -> rounds.receiveProof(context, fromNodeId, frame, destinations, inputClock.readNanos());
+            case BATCH_REQUEST -> replica.getDeltas().receiveBatchRequest(fromNodeId, frame, inputClock.readNanos());
+            case STATEMENTS -> deltas.receiveStatements(fromNodeId, frame, inputClock.readNanos());
         }
     }
 }

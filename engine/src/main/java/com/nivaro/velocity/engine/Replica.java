@@ -3,45 +3,41 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.context.TrackedStorage;
-import com.nivaro.velocity.engine.delta.DeltaDestination;
-import com.nivaro.velocity.engine.delta.DeltaReceiver;
-import com.nivaro.velocity.engine.delta.DeltaSource;
-import com.nivaro.velocity.engine.delta.SourceProof;
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.delta.ReplicaDeltas;
+import com.nivaro.velocity.engine.delta.ShardDeltas;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.read.PrimaryFreshness;
 import com.nivaro.velocity.engine.read.ReadQueue;
+import com.nivaro.velocity.engine.read.SecondaryFreshness;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.VelocityException;
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.quorum.Membership;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** One partition on one node: joins its replication, state, writes, reads and deltas, and polls them in order. */
-final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaState.Listener, AutoCloseable {
+final class Replica extends ShardRaftHost implements ReplicaState.Listener, AutoCloseable {
     private static final long SWEEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
     private static final long SERVING_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    private final SourceProofRounds rounds;
+    private final ShardDeltas shardDeltas;
     private final TrackedStorage storage;
     private final RaftReplica raft;
     private final ReplicaState replicaState;
-    private final DeltaSource deltaSource;
+    private final ReplicaDeltas deltas;
     private final ReplicaWrites writes;
 
     private ReadQueue reads;
     private long nextSweepNanos;
     private long appliedBytes;
 
-    Replica(ShardContext context, SourceProofRounds rounds, RecoveredPartition recovered, long nowNanos) {
+    Replica(ShardContext context, ShardDeltas shardDeltas, RecoveredPartition recovered, long nowNanos) {
         super(context, recovered.partition());
-        this.rounds = rounds;
+        this.shardDeltas = shardDeltas;
         storage = new TrackedStorage(recovered.storage());
         raft = new RaftReplica(
                 context.config().nodeId(),
@@ -54,14 +50,14 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
                 context.random().nextLong(),
                 nowNanos);
         replicaState = new ReplicaState(context, partition, raft, storage, recovered.checkpoint(), this, nowNanos);
-        deltaSource = new DeltaSource(context, partition, raft, nowNanos);
-        writes = new ReplicaWrites(context, rounds, partition, raft, replicaState, deltaSource.getTrimmer());
+        writes = new ReplicaWrites(context, partition, raft, replicaState);
+        deltas = new ReplicaDeltas(
+                context, shardDeltas, partition, raft, replicaState, writes::isLogAvailable, nowNanos);
         reads = createReadQueue(nowNanos);
         nextSweepNanos = nowNanos;
     }
 
-    @Override
-    public int getPartition() {
+    int getPartition() {
         return partition;
     }
 
@@ -85,18 +81,16 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
         return reads;
     }
 
-    DeltaSource getDeltaSource() {
-        return deltaSource;
+    ReplicaDeltas getDeltas() {
+        return deltas;
     }
 
     /** Does all work that is due, and returns the next deadline. */
     long poll(long nowNanos) {
+        deltas.proposeCommands(writes.findCommandLog(), nowNanos);
         long deadline = writes.proposeCommands(nowNanos);
         deadline = Math.min(deadline, raft.poll(nowNanos));
         deadline = Math.min(deadline, writes.poll(nowNanos));
-        if (replicaState.getQuarantineReason() == null) {
-            deadline = Math.min(deadline, deltaSource.poll(getState(), isProvenCurrent(nowNanos), nowNanos));
-        }
         deadline = Math.min(deadline, reads.poll(nowNanos));
         replicaState.poll(nowNanos);
         if (nowNanos >= nextSweepNanos) {
@@ -113,6 +107,7 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
         VelocityException reason = new VelocityException(
                 ErrorCode.WRONG_SHARD, "partition=%s has moved to another node".formatted(partition));
         writes.beginRemoval();
+        deltas.beginRemoval();
         reads.close(reason);
         replicaState.beginRemoval(reason);
     }
@@ -159,6 +154,7 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
             context.host().onOwnerChanged(new PartitionOwner(partition, ownerNodeId, epoch));
         }
         writes.onOwnerChanged(ownerNodeId, epoch);
+        deltas.onOwnerChanged();
     }
 
     @Override
@@ -184,7 +180,7 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
 
     @Override
     public int getUnreachableSourceCount() {
-        return rounds.getUnreachableSourceCount(raft.isOwner());
+        return shardDeltas.getUnreachableSourceCount(raft.isOwner());
     }
 
     @Override
@@ -199,34 +195,8 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
 
     @Override
     public void onStateUsable(long nowNanos) {
+        deltas.adoptState();
         reads = createReadQueue(nowNanos);
-    }
-
-    @Override
-    public long getDeliveredSequence(int source) {
-        return getState().getDeliveredSequence(source);
-    }
-
-    @Override
-    public @Nullable DeltaReceiver findDeltaReceiver() {
-        DeltaReceiver receiver = writes.findDeltaReceiver();
-        return receiver != null && writes.getAdmission().findLogOverload() == null ? receiver : null;
-    }
-
-    @Override
-    public void receiveProof(int source, SourceProof proof, long trimmedSequence, long nowNanos) {
-        reads.addSourceProof(source, proof);
-        DeltaReceiver receiver = writes.findDeltaReceiver();
-        if (receiver != null) {
-            receiver.skipLostDeltas(source, trimmedSequence, nowNanos);
-        }
-    }
-
-    void receiveDeltaBatch(ByteReader batch, long nowNanos) {
-        DeltaReceiver receiver = findDeltaReceiver();
-        if (receiver != null) {
-            receiver.receiveBatch(batch, nowNanos);
-        }
     }
 
     @Override
@@ -236,6 +206,8 @@ final class Replica extends ShardRaftHost implements DeltaDestination, ReplicaSt
 
     private ReadQueue createReadQueue(long nowNanos) {
         PrimaryFreshness freshness = new PrimaryFreshness(partition, raft, getState());
-        return new ReadQueue(context, rounds, freshness, storage, replicaState.getCheckpointer(), nowNanos);
+        SecondaryFreshness secondary =
+                new SecondaryFreshness(partition, getState(), shardDeltas.getProofs(), deltas.getNotices());
+        return new ReadQueue(context, freshness, secondary, storage, replicaState.getCheckpointer(), nowNanos);
     }
 }

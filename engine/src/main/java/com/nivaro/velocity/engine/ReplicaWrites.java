@@ -3,9 +3,7 @@ package com.nivaro.velocity.engine;
 import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.engine.delta.DeltaReceiver;
-import com.nivaro.velocity.engine.delta.OutboxTrimmer;
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.engine.forwarding.ForwardedWriteReceiver;
 import com.nivaro.velocity.engine.forwarding.WriteForwarder;
 import com.nivaro.velocity.engine.request.Request;
@@ -23,27 +21,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaWrites {
     private final ShardContext context;
-    private final SourceProofRounds rounds;
     private final RaftReplica raft;
     private final ReplicaState replicaState;
-    private final OutboxTrimmer trimmer;
     private final WriteAdmission admission;
     private final WriteForwarder forwarder;
     private final ForwardedWriteReceiver forwardedWriteReceiver;
     private @Nullable Owner owner;
 
-    ReplicaWrites(
-            ShardContext context,
-            SourceProofRounds rounds,
-            int partition,
-            RaftReplica raft,
-            ReplicaState replicaState,
-            OutboxTrimmer trimmer) {
+    ReplicaWrites(ShardContext context, int partition, RaftReplica raft, ReplicaState replicaState) {
         this.context = context;
-        this.rounds = rounds;
         this.raft = raft;
         this.replicaState = replicaState;
-        this.trimmer = trimmer;
         admission = new WriteAdmission(context, raft, replicaState, () -> owner);
         forwarder = new WriteForwarder(context, partition, raft);
         forwardedWriteReceiver =
@@ -62,10 +50,15 @@ final class ReplicaWrites {
         return forwardedWriteReceiver;
     }
 
-    /** Returns null unless this replica is the owner and can propose entries. */
+    /** Returns the log of this replica's epoch as the owner, or null. */
     @Nullable
-    DeltaReceiver findDeltaReceiver() {
-        return owner != null && raft.canPropose() ? owner.getDeltaReceiver() : null;
+    CommandLog findCommandLog() {
+        return owner == null ? null : owner.getCommandLog();
+    }
+
+    /** Returns whether that log can take deltas now. */
+    boolean isLogAvailable() {
+        return raft.canPropose() && admission.findLogOverload() == null;
     }
 
     void receiveWrite(FrameType type, Request request, ByteReader body, long nowNanos) {
@@ -90,20 +83,16 @@ final class ReplicaWrites {
         if (owner == null && raft.canPropose() && context.clock().isKnown()) {
             owner = new Owner(
                     context,
-                    rounds,
                     raft,
                     replicaState.getState(),
                     replicaState.getStorage(),
                     replicaState.getCheckpointer(),
-                    trimmer,
                     nowNanos);
         }
         if (owner != null) {
             admission.resumeDeferredWrites(owner);
             forwardedWriteReceiver.sendReplies();
             deadline = Math.min(deadline, owner.poll(nowNanos));
-        } else if (!raft.isOwner() && raft.getOwnerNodeId() != NodeAddress.NO_NODE) {
-            trimmer.sendDeliveries(replicaState.getState(), raft.getOwnerNodeId(), nowNanos);
         }
         return deadline;
     }

@@ -55,10 +55,7 @@ final class RequestDispatcher {
                         READ_OUTCOME,
                         READ_OUTCOME_FEED,
                         READ_SCHEMA_PROGRESS ->
-                    replicas.getReplica(partition)
-                            .getReads()
-                            .receiveRead(
-                                    type, request, frame, context.clockSampler().readClocks());
+                    replicas.getReplica(partition).getReads().receiveRead(type, request, frame, arrivalNanos);
                 case PING -> request.answerEmpty();
                 case STATUS -> request.answer(statusReporter.getStatus()::write);
                 case CHECKPOINT ->

@@ -7,7 +7,7 @@ import com.nivaro.velocity.engine.context.LayoutHolder;
 import com.nivaro.velocity.engine.context.PeerMessenger;
 import com.nivaro.velocity.engine.context.SchemaHolder;
 import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.delta.ShardDeltas;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.ShardConfig;
@@ -36,7 +36,7 @@ public final class Shard implements AutoCloseable {
 
     private final ShardContext context;
     private final ShardHost host;
-    private final SourceProofRounds rounds;
+    private final ShardDeltas deltas;
     private final ReplicaSet replicas;
     private final RequestMeters meters;
     private final InputClock inputClock;
@@ -52,7 +52,7 @@ public final class Shard implements AutoCloseable {
         SplittableRandom random = new SplittableRandom(config.randomSeed());
         LayoutHolder layoutHolder = new LayoutHolder(config.layout());
         PeerMessenger messenger = new PeerMessenger(config, layoutHolder, host);
-        rounds = new SourceProofRounds(config, layoutHolder, messenger, random.nextLong(), nowNanos);
+        long incarnation = random.nextLong();
         context = new ShardContext(
                 config,
                 layoutHolder,
@@ -62,12 +62,13 @@ public final class Shard implements AutoCloseable {
                 messenger,
                 new ClockSampler(config.nodeId(), host, layoutHolder, messenger, random.nextLong()),
                 random);
+        deltas = new ShardDeltas(context, incarnation, nowNanos);
         replicas = new ReplicaSet(config.layout().getPartitionCount());
         meters = new RequestMeters(host);
         inputClock = new InputClock(host::getMonotonicNanos);
         statusReporter = new StatusReporter(context, replicas, meters);
         requestDispatcher = new RequestDispatcher(context, replicas, inputClock, meters, statusReporter);
-        peerDispatcher = new PeerDispatcher(context, replicas, inputClock, rounds);
+        peerDispatcher = new PeerDispatcher(context, replicas, inputClock, deltas);
         partitions.forEach(this::addReplica);
         nextMeasurementNanos = nowNanos;
     }
@@ -116,7 +117,7 @@ public final class Shard implements AutoCloseable {
 
     /** Starts a replica. An empty one becomes a learner, and fills itself from its peers. */
     public void addReplica(RecoveredPartition recovered) {
-        Replica replica = new Replica(context, rounds, recovered, host.getMonotonicNanos());
+        Replica replica = new Replica(context, deltas, recovered, host.getMonotonicNanos());
         replica.getRaft().recordReachedEpoch(reachedEpoch);
         replicas.addReplica(replica);
     }
@@ -159,16 +160,13 @@ public final class Shard implements AutoCloseable {
         replicas.closeRemovedReplicas();
         if (nowNanos >= nextMeasurementNanos) {
             meters.flushCounts();
-            for (Replica replica : replicas.getAll()) {
-                replica.getDeltaSource().getOutboxAge().updateMark(replica.getState(), nowNanos);
-            }
             nextMeasurementNanos = Instants.getNextMultiple(nowNanos, MEASUREMENT_INTERVAL_NANOS);
         }
         long deadline = Math.min(nextMeasurementNanos, context.clockSampler().poll(replicas.getPartitions(), nowNanos));
         for (Replica replica : replicas.getAll()) {
             deadline = Math.min(deadline, replica.poll(nowNanos));
         }
-        return Math.min(deadline, rounds.poll(replicas.getAll(), nowNanos));
+        return Math.min(deadline, deltas.poll(nowNanos));
     }
 
     /** Returns the known owners of this shard's partitions. */

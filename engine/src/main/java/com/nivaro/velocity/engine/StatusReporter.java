@@ -68,6 +68,12 @@ final class StatusReporter {
         if (problem == null && failure != null) {
             problem = raft.getProblem().isEmpty() ? failure : raft.getProblem() + "; " + failure;
         }
+        String backlog = raft.isOwner() ? replica.getDeltas().findBacklogProblem(nowNanos) : null;
+        if (backlog != null && overload != null) {
+            overload += "; " + backlog;
+        } else if (problem == null && raft.getProblem().isEmpty()) {
+            problem = backlog;
+        }
         return new ShardStatus.Replica(
                 replica.getPartition(),
                 raft.getRoleName(),
@@ -87,7 +93,7 @@ final class StatusReporter {
                 computeStalenessMillis(replica.getReads().getSecondaryFreshInstantNanos(), nowNanos),
                 state.getKeyCount(),
                 state.getOutboxBytes(),
-                replica.getDeltaSource().getOutboxAge().getAgeNanos(nowNanos),
+                replica.getDeltas().getOutboxAgeNanos(nowNanos),
                 state.getUncheckpointedBytes());
     }
 

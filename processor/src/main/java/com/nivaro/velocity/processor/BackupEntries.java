@@ -103,7 +103,7 @@ public final class BackupEntries {
     private static BackupStep getEndStep(CommandType type) {
         return switch (type) {
             case TRIM, DIGEST, LEGACY_DIGEST -> BackupStep.PREPARE;
-            case DELIVER, SKIP_DELTAS -> BackupStep.END_DELIVERIES;
+            case DELIVER, DELIVER_RUNS, SKIP_DELTAS -> BackupStep.END_DELIVERIES;
             case BIND -> BackupStep.END_BINDINGS;
             default -> BackupStep.END_WRITES;
         };

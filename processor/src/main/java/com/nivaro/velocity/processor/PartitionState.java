@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.apply.EntryApplier;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.delta.Inbox;
+import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.record.RecordGeneration;
@@ -198,9 +199,12 @@ public final class PartitionState implements AutoCloseable {
         return components.outbox().getTrimmedSequence(destination);
     }
 
-    /** Writes the sized {@code KeyFingerprints} of the last deltas after {@code afterSequence}, up to {@code maxCount}. */
-    public void writeKeyFingerprints(int destination, long afterSequence, int maxCount, ByteWriter out) {
-        components.outbox().writeKeyFingerprints(destination, afterSequence, maxCount, out);
+    public Outbox getOutbox() {
+        return components.outbox();
+    }
+
+    public Inbox getInbox() {
+        return components.inbox();
     }
 
     /** Returns the encoded size of the deltas that have not been trimmed. */
@@ -209,9 +213,8 @@ public final class PartitionState implements AutoCloseable {
     }
 
     /**
-     * Writes a batch, possibly empty, of the untrimmed deltas that follow {@code afterSequence}, and returns its last
-     * sequence number. A batch never splits the deltas of one command, and they exceed {@code maxBytes} only for that
-     * reason.
+     * Writes a batch, possibly empty, of the deltas in memory that follow {@code afterSequence}, and returns its last
+     * sequence number. A batch never splits the deltas of one entry, and exceeds {@code maxBytes} only for that reason.
      */
     public long writeDeltaBatch(int destination, long afterSequence, int maxBytes, ByteWriter out) {
         return components.outbox().writeBatch(destination, afterSequence, maxBytes, out);

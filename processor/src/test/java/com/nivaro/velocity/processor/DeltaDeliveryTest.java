@@ -52,16 +52,19 @@ class DeltaDeliveryTest {
     @Test
     void neverSplitsTheDeltasOfOneCommand() {
         appendEvents(200, Map.of("merchant", "m", "device", "d"));
+        long previousSequence = 2;
         for (int maxBytes = 1; maxBytes < 4000; maxBytes += 7) {
             DeltaBatchHeader header = DeltaBatchHeader.read(new ByteReader(writeBatch(0, maxBytes)));
-            long commandBytes = replica.getState().getOutboxBytes() / 200;
-            assertThat(header)
-                    .isEqualTo(new DeltaBatchHeader(0, 0, 2L * Math.clamp(maxBytes / commandBytes, 1, 200), 1));
+            assertThat(header.lastSequence()).isEven().isGreaterThanOrEqualTo(previousSequence);
+            assertThat(header.lastSequence() == 2 || writeBatch(0, maxBytes).length <= maxBytes)
+                    .isTrue();
+            previousSequence = header.lastSequence();
         }
+        assertThat(previousSequence).isGreaterThan(100);
     }
 
     @Test
-    void reusesTheChunkOfAnEmptiedQueueAtAnyIndex() {
+    void reusesTheBufferOfAnEmptiedQueueAtAnyIndex() {
         for (int sequence = 1; sequence <= 300; sequence++) {
             Map<String, ?> fields = Map.of("merchant", "m");
             replica.executeWrite(FrameType.APPEND, requests.encodeAppend("e" + sequence, "c", null, fields), NOW);
@@ -92,7 +95,7 @@ class DeltaDeliveryTest {
     }
 
     @Test
-    void encodesTheOutboxAsOfTheCutAfterItsChunksAreTrimmedAndOthersAreFilled() {
+    void encodesTheOutboxAsOfTheCutAfterItsRunsAreTrimmedAndOthersAreAdded() {
         appendEvents(500, Map.of("merchant", "m"));
         trim(70);
         byte[] backlog = writeBatch(0, Integer.MAX_VALUE);

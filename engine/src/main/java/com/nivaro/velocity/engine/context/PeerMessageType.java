@@ -11,20 +11,19 @@ public enum PeerMessageType {
     CLOCK_REQUEST(2),
     /** The reply: the sender's wall clock, whether it observes a jump of two clocks, and the request's body. */
     CLOCK_REPLY(20),
-    /** From a source's replica to a destination's owner that has subscribed: a batch of deltas. */
+    /** The reply to a {@link #BATCH_REQUEST}: the trimmed sequence number and a batch of deltas. */
     DELTA_BATCH(3),
-    /** From a source's follower to its owner: destinations, each with the last sequence number that it has applied. */
+    /**
+     * From a subscriber to a source's replica, and from there to the source's owner: destinations, each with the last
+     * sequence number that it has applied.
+     */
     DELIVERED_DELTAS(4),
-    /**
-     * From a shard to a source's replica: incarnation, round, and each destination on that shard with its last applied
-     * sequence number, whether it subscribes, and if so its last logged one.
-     */
-    SOURCE_PROOF_REQUEST(5),
-    /**
-     * The reply: incarnation, round, source, its offset, and each destination with its last and trimmed sequence and the
-     * key fingerprints of its newest deltas.
-     */
-    SOURCE_PROOF(6),
+    /** From a shard to all shards of a node: whether it is a copy for one shard, and a {@code RoundRequest}. */
+    ROUND_REQUEST(5),
+    /** From a shard to a subscriber: the subscriber's id, and a {@code Statement} for each source with a change. */
+    STATEMENTS(6),
+    /** From a destination's owner to a source's replica: the destination and its last logged sequence number. */
+    BATCH_REQUEST(10),
     /** From a follower to its owner: incarnation, epoch, first sequence number, and each write's type, timeout and body. */
     FORWARDED_WRITES(7),
     /** A reply, before the entry: incarnation, epoch, entry index, command count, and each sequence number and command. */

@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.function.Consumer;
 
 /** Frames messages to partition replicas on any node, this one included. One message is open at a time. */
 public final class PeerMessenger {
@@ -35,6 +36,33 @@ public final class PeerMessenger {
         endMessage();
     }
 
+    /** Sends a message to every shard of {@code nodeId}, each of which must start with {@link #acceptBroadcast}. */
+    public void broadcastMessage(PeerMessageType type, int nodeId, Consumer<ByteWriter> bodyEncoder) {
+        if (nodeId != config.nodeId()) {
+            bodyEncoder.accept(beginMessage(type, nodeId, 0).writeBoolean(false));
+            endMessage();
+            return;
+        }
+        for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
+            bodyEncoder.accept(
+                    beginFrame(type, nodeId, host.getShardBuffer(shardIndex), 0).writeBoolean(true));
+            endMessage();
+        }
+    }
+
+    /** Advances to the body of a broadcast. The shard at which it has entered this node copies it to the others. */
+    public void acceptBroadcast(PeerMessageType type, int fromNodeId, ByteReader frame) {
+        boolean isCopy = frame.readBoolean();
+        for (int shardIndex = 0; !isCopy && shardIndex < config.shardCount(); shardIndex++) {
+            if (shardIndex != config.shardIndex()) {
+                beginFrame(type, fromNodeId, host.getShardBuffer(shardIndex), 0)
+                        .writeBoolean(true)
+                        .writeBytes(frame.getArray(), frame.getOffset(), frame.getRemaining());
+                endMessage();
+            }
+        }
+    }
+
     public boolean isWritable(int nodeId) {
         return nodeId == config.nodeId() || host.isWritable(nodeId);
     }
@@ -44,9 +72,14 @@ public final class PeerMessenger {
     }
 
     private ByteWriter beginFrame(PeerMessageType type, int fromNodeId, int toNodeId, int partition) {
-        openWriter = toNodeId == config.nodeId()
+        ByteWriter writer = toNodeId == config.nodeId()
                 ? host.getShardBuffer(layoutHolder.getLayout().getShardIndex(partition, toNodeId, config.shardCount()))
                 : host.getPeerBuffer(toNodeId);
+        return beginFrame(type, fromNodeId, writer, partition);
+    }
+
+    private ByteWriter beginFrame(PeerMessageType type, int fromNodeId, ByteWriter writer, int partition) {
+        openWriter = writer;
         openPrefixOffset = openWriter.beginLengthPrefix();
         return openWriter.writeByte(type.code).writeVarLong(fromNodeId).writeVarLong(partition);
     }

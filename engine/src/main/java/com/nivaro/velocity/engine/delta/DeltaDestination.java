@@ -1,18 +1,21 @@
 package com.nivaro.velocity.engine.delta;
 
+import com.nivaro.velocity.processor.PartitionState;
 import org.jspecify.annotations.Nullable;
 
-/** A replica, as the receiver of the deltas and proofs of every source. */
-public interface DeltaDestination {
-    int getPartition();
+/** One state of a replica, as the receiver of the notices of every source and, on an owner, of their deltas. */
+final class DeltaDestination {
+    final int partition;
+    final PartitionState state;
+    final PendingNotices notices;
 
-    /** Returns the last delta of {@code source} that the replica has applied. */
-    long getDeliveredSequence(int source);
-
-    /** Returns null unless the replica is the owner and can log deltas now. */
+    /** Null unless the replica is the owner. */
     @Nullable
-    DeltaReceiver findDeltaReceiver();
+    DeltaReceiver receiver;
 
-    /** {@code trimmedSequence} is the last delta for this destination that {@code source} can no longer send. */
-    void receiveProof(int source, SourceProof proof, long trimmedSequence, long nowNanos);
+    DeltaDestination(int partition, PartitionState state, SourceProofs proofs) {
+        this.partition = partition;
+        this.state = state;
+        notices = new PendingNotices(proofs, state);
+    }
 }

@@ -1,43 +1,127 @@
 package com.nivaro.velocity.engine.delta;
 
+import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.Instants;
-import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.engine.context.PeerMessenger;
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.processor.delta.NewRuns;
+import com.nivaro.velocity.processor.delta.Outbox;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
-/** A replica, as the source of deltas: it streams them, proves how many there are, and trims its outbox. */
-public final class DeltaSource {
-    private final DeltaSender sender;
-    private final OutboxTrimmer trimmer;
-    private final SourceProofResponder responder;
-    private final OutboxAge outboxAge;
+/**
+ * A replica, as the source of deltas. Applied deltas are committed and equal on all replicas, so a destination takes
+ * them from the one in its own zone. A proof is a linearizable read of the source's offset.
+ */
+final class DeltaSource {
+    /** A replica that has missed an accepted data loss holds deltas of events that no longer exist. */
+    private static final long MAX_STALENESS_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    public DeltaSource(ShardContext context, int partition, RaftReplica raft, long nowNanos) {
-        int partitionCount = context.getLayout().getPartitionCount();
-        sender = new DeltaSender(context.messenger(), partitionCount, nowNanos);
-        trimmer = new OutboxTrimmer(context, partition, nowNanos);
-        responder = new SourceProofResponder(context, partition, raft, sender, trimmer);
-        outboxAge = new OutboxAge(partitionCount);
+    private static final int MAX_MESSAGE_BYTES = 256 * 1024;
+
+    final int partition;
+    final List<Feed> feeds = new ArrayList<>();
+
+    private final PeerMessenger messenger;
+    private final RaftReplica raft;
+    private final ReplicaState replicaState;
+    private final Statement statement = new Statement();
+
+    /** The offset and the confirmed round when statements were last written. */
+    private long publishedOffset = -1;
+
+    private long publishedRaftRound;
+
+    DeltaSource(PeerMessenger messenger, int partition, RaftReplica raft, ReplicaState replicaState) {
+        this.messenger = messenger;
+        this.partition = partition;
+        this.raft = raft;
+        this.replicaState = replicaState;
     }
 
-    public OutboxTrimmer getTrimmer() {
-        return trimmer;
+    boolean canSendDeltas(long nowNanos) {
+        return raft.getFreshInstantNanos() > nowNanos - MAX_STALENESS_NANOS
+                && replicaState.getQuarantineReason() == null;
     }
 
-    public OutboxAge getOutboxAge() {
-        return outboxAge;
+    /** Returns the number of a round of replication that starts after this call. */
+    long requestRaftRound() {
+        return raft.requestFreshnessRound();
     }
 
-    public void receiveProofRequest(int fromNodeId, ByteReader body, long nowNanos) {
-        responder.receiveRequest(fromNodeId, body, nowNanos);
+    /** Adds a statement for each subscriber that has something to learn. */
+    void writeStatements(Subscriber[][] subscribersByDestination, long nowNanos) {
+        PartitionState state = replicaState.getState();
+        if (state.getOffset() == publishedOffset && raft.getConfirmedRound() == publishedRaftRound) {
+            return;
+        }
+        publishedOffset = state.getOffset();
+        publishedRaftRound = raft.getConfirmedRound();
+        NewRuns runs = state.getOutbox().getNewRuns();
+        if (replicaState.getQuarantineReason() == null) {
+            statement.source = partition;
+            statement.endOffset = publishedOffset;
+            statement.schemaVersion = state.getSchema().getRevision();
+            boolean canSendDeltas = canSendDeltas(nowNanos);
+            for (Feed feed : feeds) {
+                beginStatement(feed, state.getOutbox(), canSendDeltas);
+            }
+            writeRuns(runs, subscribersByDestination);
+        }
+        runs.clear();
     }
 
-    /** Sends the deltas and proofs that are due, and returns the next deadline. */
-    public long poll(PartitionState state, boolean isProvenCurrent, long nowNanos) {
-        // A replica that has missed an accepted data loss holds deltas of events that no longer exist.
-        long deadline = isProvenCurrent ? sender.poll(state, nowNanos) : Instants.NO_DEADLINE;
-        responder.sendProofs(state);
-        return deadline;
+    private void beginStatement(Feed feed, Outbox outbox, boolean canSendDeltas) {
+        Subscriber subscriber = feed.subscriber;
+        if (!messenger.isWritable(subscriber.nodeId)) {
+            return;
+        }
+        statement.provenRound = feed.takeProvenRound(publishedRaftRound);
+        if (statement.provenRound == Instants.NEVER && (!canSendDeltas || feed.sentOffset == publishedOffset)) {
+            return;
+        }
+        subscriber.takesRuns =
+                canSendDeltas && feed.sentOffset == outbox.getNewRuns().getStartOffset();
+        statement.startOffset = subscriber.takesRuns ? feed.sentOffset : 0;
+        statement.write(subscriber.statements);
+        feed.sentOffset = publishedOffset;
+        if (!subscriber.takesRuns) {
+            writeSummary(subscriber.destinations, outbox, subscriber.statements);
+        }
+    }
+
+    private static void writeSummary(BitSet destinations, Outbox outbox, ByteWriter writer) {
+        destinations.stream()
+                .filter(destination -> outbox.getLastSequence(destination) > 0)
+                .forEach(destination -> NewRuns.writeSummaryNotice(
+                        outbox.getLastSequence(destination),
+                        writer.writeVarLong(Statement.createTag(destination, false))));
+        writer.writeVarLong(Statement.END_TAG);
+    }
+
+    private void writeRuns(NewRuns runs, Subscriber[][] subscribersByDestination) {
+        for (int destination = runs.moveToNext(); destination >= 0; destination = runs.moveToNext()) {
+            for (Subscriber subscriber : subscribersByDestination[destination]) {
+                if (subscriber.takesRuns) {
+                    boolean hasRun = subscriber.ownedDestinations.get(destination);
+                    runs.writeItem(
+                            hasRun, subscriber.statements.writeVarLong(Statement.createTag(destination, hasRun)));
+                }
+            }
+        }
+        for (Feed feed : feeds) {
+            Subscriber subscriber = feed.subscriber;
+            if (subscriber.takesRuns) {
+                subscriber.takesRuns = false;
+                subscriber.statements.writeVarLong(Statement.END_TAG);
+            }
+            if (subscriber.statements.getSize() > MAX_MESSAGE_BYTES) {
+                subscriber.sendStatements(messenger);
+            }
+        }
     }
 }

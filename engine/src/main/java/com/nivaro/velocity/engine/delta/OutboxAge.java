@@ -6,16 +6,16 @@ import com.nivaro.velocity.processor.PartitionState;
  * A lower bound of the age of an outbox's oldest delta, without a timestamp per delta: it marks the end of the outbox,
  * and marks it again once everything before the mark has been trimmed.
  */
-public final class OutboxAge {
+final class OutboxAge {
     private final long[] markedSequences;
     private boolean isMarked;
     private long markNanos;
 
-    public OutboxAge(int partitionCount) {
+    OutboxAge(int partitionCount) {
         markedSequences = new long[partitionCount];
     }
 
-    public void updateMark(PartitionState state, long nowNanos) {
+    void updateMark(PartitionState state, long nowNanos) {
         if (state.getOutboxBytes() == 0) {
             isMarked = false;
         } else if (!isMarked || isMarkTrimmed(state)) {
@@ -27,7 +27,7 @@ public final class OutboxAge {
         }
     }
 
-    public long getAgeNanos(long nowNanos) {
+    long getAgeNanos(long nowNanos) {
         return isMarked ? nowNanos - markNanos : 0;
     }
 

@@ -1,76 +1,71 @@
 package com.nivaro.velocity.engine.delta;
 
-import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.delta.Outbox;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.concurrent.TimeUnit;
+import com.nivaro.velocity.raft.RaftReplica;
 import java.util.stream.IntStream;
 
 /**
  * Collects what destinations have committed of a partition's deltas. A follower passes that to its owner, which logs a
  * command that trims the outbox. Both repeat until the command is applied.
  */
-public final class OutboxTrimmer {
-    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
+final class OutboxTrimmer {
     private final ShardContext context;
     private final int partition;
+    private final RaftReplica raft;
 
     /** By destination. */
     private final long[] deliveredSequences;
 
-    private long nextAttemptNanos;
-
-    public OutboxTrimmer(ShardContext context, int partition, long nowNanos) {
+    OutboxTrimmer(ShardContext context, int partition, RaftReplica raft) {
         this.context = context;
         this.partition = partition;
+        this.raft = raft;
         deliveredSequences = new long[context.getLayout().getPartitionCount()];
-        nextAttemptNanos = nowNanos;
     }
 
-    void recordDelivery(int destination, long deliveredSequence) {
-        deliveredSequences[destination] = Math.max(deliveredSequences[destination], deliveredSequence);
+    /** Adds one destination to the body of a {@link PeerMessageType#DELIVERED_DELTAS}. */
+    static void writeDelivery(int destination, long deliveredSequence, ByteWriter body) {
+        if (deliveredSequence > 0) {
+            body.writeVarLong(destination).writeVarLong(deliveredSequence);
+        }
     }
 
-    public void receiveDeliveries(ByteReader body) {
+    void receiveDeliveries(ByteReader body) {
+        long highestSequence = 0;
         while (body.hasRemaining()) {
-            recordDelivery(context.readPartition(body), body.readVarLong());
+            int destination = context.readPartition(body);
+            deliveredSequences[destination] = Math.max(deliveredSequences[destination], body.readCounter());
+            highestSequence = Math.max(highestSequence, deliveredSequences[destination]);
+        }
+        raft.recordReachedEpoch(Timelines.getFirstEpoch(highestSequence));
+    }
+
+    void proposeTrim(Outbox outbox, CommandLog log, long nowNanos) {
+        if (canTrim(outbox)) {
+            log.addInternalCommand(entry -> outbox.writeTrimCommand(deliveredSequences, entry), nowNanos);
         }
     }
 
-    public void proposeTrim(PartitionState state, CommandLog log, long nowNanos) {
-        if (tryBeginAttempt(state, nowNanos)) {
-            log.addInternalCommand(entry -> state.writeTrimCommand(deliveredSequences, entry), nowNanos);
-        }
-    }
-
-    public void sendDeliveries(PartitionState state, int ownerNodeId, long nowNanos) {
-        if (tryBeginAttempt(state, nowNanos)) {
+    void sendDeliveries(Outbox outbox, int ownerNodeId) {
+        if (canTrim(outbox)) {
             ByteWriter body =
                     context.messenger().beginMessage(PeerMessageType.DELIVERED_DELTAS, ownerNodeId, partition);
-            findTrimmableDestinations(state)
-                    .forEach(destination ->
-                            body.writeVarLong(destination).writeVarLong(deliveredSequences[destination]));
+            for (int destination = 0; destination < deliveredSequences.length; destination++) {
+                writeDelivery(destination, deliveredSequences[destination], body);
+            }
             context.messenger().endMessage();
         }
     }
 
-    private boolean tryBeginAttempt(PartitionState state, long nowNanos) {
-        if (nowNanos < nextAttemptNanos) {
-            return false;
-        }
-        nextAttemptNanos = Instants.getNextMultiple(nowNanos, INTERVAL_NANOS);
-        return findTrimmableDestinations(state).findAny().isPresent();
-    }
-
     /** A destination can be ahead of this replica, because another one has supplied it. */
-    private IntStream findTrimmableDestinations(PartitionState state) {
+    private boolean canTrim(Outbox outbox) {
         return IntStream.range(0, deliveredSequences.length)
-                .filter(destination ->
-                        Math.min(deliveredSequences[destination], state.getLastDeltaSequence(destination))
-                                > state.getTrimmedSequence(destination));
+                .anyMatch(destination -> Math.min(deliveredSequences[destination], outbox.getLastSequence(destination))
+                        > outbox.getTrimmedSequence(destination));
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.engine.host;
 
+import com.nivaro.velocity.processor.delta.Outbox;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -9,18 +10,22 @@ import java.util.concurrent.TimeUnit;
  * @param checkpointIntervalNanos the longest that any change waits for a checkpoint, which bounds replay at start
  * @param maxPendingRequests the number of unanswered writes, and of unanswered reads, beyond which more are refused;
  *     a request counts several times if it is large or reads many records, so that this also bounds their memory
- * @param maxOutboxBytes the size of undelivered secondary-key deltas beyond which writes are refused
+ * @param outboxMemoryBytes the size of untrimmed secondary-key deltas beyond which the oldest move to disk
  */
 public record EngineOptions(
-        long checkpointBytes, long checkpointIntervalNanos, int maxPendingRequests, long maxOutboxBytes) {
+        long checkpointBytes, long checkpointIntervalNanos, int maxPendingRequests, int outboxMemoryBytes) {
     public static final EngineOptions DEFAULTS =
-            new EngineOptions(64L << 20, TimeUnit.SECONDS.toNanos(60), 16_384, 128L << 20);
+            new EngineOptions(64L << 20, TimeUnit.SECONDS.toNanos(60), 16_384, Outbox.DEFAULT_MEMORY_LIMIT_BYTES);
 
     public EngineOptions withCheckpointIntervalNanos(long value) {
-        return new EngineOptions(checkpointBytes, value, maxPendingRequests, maxOutboxBytes);
+        return new EngineOptions(checkpointBytes, value, maxPendingRequests, outboxMemoryBytes);
+    }
+
+    public EngineOptions withOutboxMemoryBytes(int value) {
+        return new EngineOptions(checkpointBytes, checkpointIntervalNanos, maxPendingRequests, value);
     }
 
     public EngineOptions withMaxPendingRequests(int value) {
-        return new EngineOptions(checkpointBytes, checkpointIntervalNanos, value, maxOutboxBytes);
+        return new EngineOptions(checkpointBytes, checkpointIntervalNanos, value, outboxMemoryBytes);
     }
 }

@@ -7,6 +7,9 @@ public interface Freshness {
     /** Returns the number of a round that starts after this call. */
     long requestRound();
 
+    /** Returns the highest round for which {@link #isConfirmed} can be true of a read that began to wait. It is cheap. */
+    long getProvenRound();
+
     /** Returns whether the state of one key includes everything acknowledged before {@code round} started. */
     boolean isConfirmed(long round, char keyFingerprint);
 

@@ -11,6 +11,11 @@ public record PrimaryFreshness(int ownPartition, RaftReplica raft, PartitionStat
     }
 
     @Override
+    public long getProvenRound() {
+        return raft.getConfirmedRound();
+    }
+
+    @Override
     public boolean isConfirmed(long round, char keyFingerprint) {
         return raft.getConfirmedRound() >= round;
     }

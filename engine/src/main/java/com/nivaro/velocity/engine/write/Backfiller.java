@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * continues it. A batch is queued like a client's write, and this class is the session that receives the answer.
  */
 final class Backfiller implements ClientSession {
-    /** The backfill pauses at this fraction of the outbox size at which clients' writes are refused. */
-    private static final int OUTBOX_LIMIT_DIVISOR = 8;
+    /** The backfill pauses while more deltas than this wait for their partitions. */
+    private static final long MAX_OUTBOX_BYTES = 16L << 20;
 
     private final ShardContext context;
     private final RaftReplica raft;
@@ -110,6 +110,6 @@ final class Backfiller implements ClientSession {
     private boolean isShortOfResources() {
         return context.host().getResourceShortage() != null
                 || checkpointer.isBehind()
-                || state.getOutboxBytes() > context.config().options().maxOutboxBytes() / OUTBOX_LIMIT_DIVISOR;
+                || state.getOutboxBytes() > MAX_OUTBOX_BYTES;
     }
 }

@@ -4,9 +4,7 @@ import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
-import com.nivaro.velocity.engine.delta.DeltaReceiver;
-import com.nivaro.velocity.engine.delta.OutboxTrimmer;
-import com.nivaro.velocity.engine.delta.SourceProofRounds;
+import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.processor.PartitionState;
@@ -32,8 +30,6 @@ public final class Owner {
     private final RecordLookups lookups;
     private final RecordLatches latches;
     private final EntryProposer proposer;
-    private final OutboxTrimmer trimmer;
-    private final DeltaReceiver deltaReceiver;
     private final SchemaUpdater schemaUpdater;
     private final Backfiller backfiller;
     private final Consumer<PendingWrite> writeQueue = this::addWrite;
@@ -43,22 +39,18 @@ public final class Owner {
 
     public Owner(
             ShardContext context,
-            SourceProofRounds rounds,
             RaftReplica raft,
             PartitionState state,
             PartitionStorage storage,
             Checkpointer checkpointer,
-            OutboxTrimmer trimmer,
             long nowNanos) {
         host = context.host();
         clock = context.clock();
         this.raft = raft;
         this.state = state;
-        this.trimmer = trimmer;
         lookups = new RecordLookups(state, storage);
         latches = new RecordLatches(context.random().nextLong(), lookups::addWrite);
         proposer = new EntryProposer(raft, context.clock(), state, nowNanos);
-        deltaReceiver = new DeltaReceiver(context.getLayout().getPartitionCount(), rounds, state, proposer);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
@@ -85,8 +77,8 @@ public final class Owner {
         return pendingWeight;
     }
 
-    public DeltaReceiver getDeltaReceiver() {
-        return deltaReceiver;
+    public CommandLog getCommandLog() {
+        return proposer;
     }
 
     /** Turns input into log entries, before replication is polled. Returns the next deadline. */
@@ -112,7 +104,6 @@ public final class Owner {
             nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
             digestOffset = state.getOffset() + 1;
         }
-        trimmer.proposeTrim(state, proposer, nowNanos);
         schemaUpdater.proposeVersions(pendingWeight > 0, nowNanos);
         return proposer.poll(nowNanos);
     }

@@ -88,10 +88,6 @@ public final class WriteAdmission {
     }
 
     private @Nullable String findStateOverload() {
-        if (replicaState.getState().getOutboxBytes()
-                > context.config().options().maxOutboxBytes()) {
-            return "too many secondary-key updates wait for an unavailable partition";
-        }
         String overload = findLogOverload();
         return overload != null ? overload : context.host().getResourceShortage();
     }

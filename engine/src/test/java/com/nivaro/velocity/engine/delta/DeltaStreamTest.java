@@ -2,10 +2,11 @@ package com.nivaro.velocity.engine.delta;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.engine.context.LayoutHolder;
 import com.nivaro.velocity.engine.host.FakeShardHost;
 import com.nivaro.velocity.engine.host.TestStates;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
+import com.nivaro.velocity.processor.delta.DeltaRun;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
@@ -13,20 +14,16 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
-/** {@link DeltaSender} and {@link DeltaReceiver}, each alone, for the deltas from partition 0 to partition 1. */
+/** {@link DeltaReceiver} and {@link DeltaFetcher}, for the deltas from partition 0 on node 2 to partition 1. */
 class DeltaStreamTest {
     private static final long MILLISECOND = 1_000_000;
 
     private final FakeShardHost host = new FakeShardHost();
     private final PartitionState source = TestStates.createState(0);
     private final PartitionState destination = TestStates.createState(1);
-    private final DeltaSender sender = new DeltaSender(host.createMessenger(), 3, 0);
-    private final DeltaReceiver receiver = new DeltaReceiver(
-            3,
-            new SourceProofRounds(
-                    FakeShardHost.CONFIG, new LayoutHolder(FakeShardHost.LAYOUT), host.createMessenger(), 0, 0),
-            destination,
-            new AppliedLog());
+    private final Suppliers suppliers = new Suppliers(host.createContext());
+    private final DeltaFetcher fetcher = new DeltaFetcher(host.createMessenger(), suppliers, 0);
+    private final DeltaReceiver receiver = new DeltaReceiver(1, 3, destination, new AppliedLog(), () -> true, fetcher);
     private boolean isSteppingTime;
 
     /** Applies each command at once. */
@@ -49,29 +46,29 @@ class DeltaStreamTest {
     }
 
     @Test
-    void sendsABatchAgainOnlyAfterARenewalReportsNoProgress() {
-        TestStates.appendCharge(source, 0, 1);
-        assertThat(countBatchesAt(0)).isZero();
+    void asksForAnnouncedDeltasUntilItHasLoggedThem() {
+        byte[] batch = createNextBatch();
+        suppliers.recordSender(0, 2, 0);
+        assertThat(countRequestsAt(1)).isZero();
 
-        sender.renewSubscription(1, 2, 0, MILLISECOND);
-        assertThat(countBatchesAt(1)).isOne();
-        sender.renewSubscription(1, 2, 0, 10 * MILLISECOND);
-        assertThat(countBatchesAt(10)).isZero();
-        sender.renewSubscription(1, 2, 0, 30 * MILLISECOND);
-        assertThat(countBatchesAt(30)).isOne();
-        sender.renewSubscription(1, 2, 1, 60 * MILLISECOND);
-        assertThat(countBatchesAt(60)).isZero();
+        receiver.recordNotice(0, 1);
+        assertThat(countRequestsAt(2)).isOne();
+        assertThat(countRequestsAt(10)).isZero();
+        assertThat(countRequestsAt(30)).isOne();
+        receiver.receiveBatch(0, new ByteReader(batch), 0);
+        assertThat(countRequestsAt(60)).isZero();
     }
 
     @Test
-    void endsASubscriptionThatExpiresButNotOneThatAnotherNodeCancels() {
-        sender.renewSubscription(1, 2, 0, 0);
-        sender.cancelSubscription(1, 3);
-        TestStates.appendCharge(source, 0, 1);
-        assertThat(countBatchesAt(299)).isOne();
+    void asksNoSilentNodeAndNothingAfterItsEpoch() {
+        receiver.recordNotice(0, 1);
+        suppliers.recordSender(0, 2, 0);
+        assertThat(countRequestsAt(301)).isZero();
 
-        TestStates.appendCharge(source, 0, 1);
-        assertThat(countBatchesAt(301)).isZero();
+        suppliers.recordSender(0, 2, 310 * MILLISECOND);
+        assertThat(countRequestsAt(330)).isOne();
+        receiver.close();
+        assertThat(countRequestsAt(360)).isZero();
     }
 
     @Test
@@ -79,10 +76,10 @@ class DeltaStreamTest {
         byte[] first = createNextBatch();
         byte[] second = createNextBatch();
 
-        receiver.receiveBatch(new ByteReader(second), 0);
+        receiver.receiveBatch(0, new ByteReader(second), 0);
         assertThat(destination.getOffset()).isZero();
         for (byte[] batch : List.of(first, first, second, first)) {
-            receiver.receiveBatch(new ByteReader(batch), 0);
+            receiver.receiveBatch(0, new ByteReader(batch), 0);
         }
 
         assertThat(destination.getOffset()).isEqualTo(2);
@@ -90,25 +87,45 @@ class DeltaStreamTest {
     }
 
     @Test
+    void logsTheRunsOfOnePollAsOneCommand() {
+        List<byte[]> batches = List.of(createNextBatch(), createNextBatch(), createNextBatch(), createNextBatch());
+        for (int index : new int[] {1, 0, 0, 1, 3}) {
+            ByteReader batch = new ByteReader(batches.get(index));
+            receiver.receiveRun(new DeltaRun().read(skipHeader(batch)), 1, 0);
+        }
+        receiver.receiveRun(new DeltaRun().read(skipHeader(new ByteReader(batches.get(2)))), 2, 0);
+        receiver.tryLogStagedRuns(0);
+
+        assertThat(destination.getOffset()).isOne();
+        assertThat(destination.getDeliveredSequence(0)).isEqualTo(2);
+    }
+
+    @Test
     void dropsABatchDuringAStepOfLogTime() {
         isSteppingTime = true;
-        receiver.receiveBatch(new ByteReader(createNextBatch()), 0);
+        receiver.receiveBatch(0, new ByteReader(createNextBatch()), 0);
 
-        assertThat(receiver.reportLoggedSequence(0)).isZero();
+        assertThat(receiver.getLoggedSequence(0)).isZero();
     }
 
     @Test
     void skipsOnlyTrimmedDeltasThatItHasNotLogged() {
-        receiver.receiveBatch(new ByteReader(createNextBatch()), 0);
-        receiver.skipLostDeltas(0, 1, 0);
+        byte[] batch = createNextBatch();
+        receiver.receiveBatch(0, new ByteReader(batch), 0);
+        receiver.receiveBatch(1, new ByteReader(batch), 0);
         assertThat(destination.getOffset()).isOne();
 
-        receiver.skipLostDeltas(0, 5, 0);
+        receiver.receiveBatch(5, new ByteReader(batch), 0);
         assertThat(destination.getDeliveredSequence(0)).isEqualTo(5);
     }
 
-    private int countBatchesAt(long millis) {
-        sender.poll(source, millis * MILLISECOND);
+    private static ByteReader skipHeader(ByteReader batch) {
+        DeltaBatchHeader.read(batch);
+        return batch;
+    }
+
+    private int countRequestsAt(long millis) {
+        fetcher.poll(millis * MILLISECOND);
         return host.takeMessageTypes(2).size();
     }
 

@@ -1,8 +1,12 @@
 package com.nivaro.velocity.engine.host;
 
+import com.nivaro.velocity.engine.context.BackfillPacer;
+import com.nivaro.velocity.engine.context.ClockSampler;
 import com.nivaro.velocity.engine.context.LayoutHolder;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.PeerMessenger;
+import com.nivaro.velocity.engine.context.SchemaHolder;
+import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -14,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
@@ -42,6 +47,20 @@ public final class FakeShardHost implements ShardHost {
 
     public PeerMessenger createMessenger() {
         return new PeerMessenger(CONFIG, new LayoutHolder(LAYOUT), this);
+    }
+
+    public ShardContext createContext() {
+        LayoutHolder layoutHolder = new LayoutHolder(LAYOUT);
+        PeerMessenger messenger = createMessenger();
+        return new ShardContext(
+                CONFIG,
+                layoutHolder,
+                new SchemaHolder(this),
+                new BackfillPacer(0),
+                this,
+                messenger,
+                new ClockSampler(1, this, layoutHolder, messenger, 0),
+                new SplittableRandom(0));
     }
 
     public void advanceClocks(long millis) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
+import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
@@ -33,6 +34,7 @@ public final class EntryApplier {
     private final Step[] steps = new Step[GROUP_SIZE];
     private final ByteReader entry = new ByteReader();
     private final ByteReader decoder = new ByteReader();
+    private final ByteReader runs = new ByteReader();
     private final ByteReader command = new ByteReader();
 
     /** The part of a guarded append's answer that follows its outcome. */
@@ -60,13 +62,15 @@ public final class EntryApplier {
             CommandType type = CommandType.read(entry);
             int length = entry.readVarInt();
             int start = entry.skipBytes(length);
-            if (type == CommandType.DELIVER) {
-                components.inbox().acceptBatch(decoder.wrap(payload, start, length));
-                while (decoder.hasRemaining()) {
-                    decodeInput(decoder, addStep(payload, sink));
-                }
+            if (type == CommandType.DELIVER_RUNS || type == CommandType.DELIVER) {
+                decodeRuns(type, runs.wrap(payload, start, length), sink);
             } else if (type == CommandType.SKIP_DELTAS) {
-                components.inbox().applySkipCommand(decoder.wrap(payload, start, length));
+                applySteps(payload, sink);
+                components
+                        .inbox()
+                        .applySkipCommand(
+                                decoder.wrap(payload, start, length),
+                                components.progress().getLogTime());
             }
             Step step = addStep(payload, sink);
             step.type = type;
@@ -84,6 +88,7 @@ public final class EntryApplier {
         applySteps(payload, sink);
         components.records().flushRecords();
         components.digest().mixChecksums();
+        components.outbox().completeEntry(components.progress().getOffset());
     }
 
     /** Adds the inputs of a checkpoint, which are already part of the digest and of a stored chunk. */
@@ -100,6 +105,19 @@ public final class EntryApplier {
                         components.progress().getLogTime());
             }
             stepCount = 0;
+        }
+    }
+
+    private void decodeRuns(CommandType type, ByteReader body, @Nullable AnswerSink sink) {
+        Inbox inbox = components.inbox();
+        while (inbox.acceptRun(type, body, decoder)) {
+            while (decoder.hasRemaining()) {
+                decodeInput(decoder, addStep(body.getArray(), sink));
+            }
+            if (inbox.needsLossCheck()) {
+                applySteps(body.getArray(), sink);
+                inbox.checkLoss();
+            }
         }
     }
 
@@ -207,13 +225,10 @@ public final class EntryApplier {
             case FORK -> components.lineage().applyFork(command, components.feed());
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
-            case DELIVER -> components.inbox().getLossDetector().checkDelivery(command);
-            case SKIP_DELTAS ->
-                components
-                        .inbox()
-                        .getLossDetector()
-                        .checkSkip(command, components.progress().getLogTime());
             case APPEND,
+                    DELIVER,
+                    DELIVER_RUNS,
+                    SKIP_DELTAS,
                     LEGACY_APPEND,
                     LEGACY_DIGEST,
                     DUPLICATE,

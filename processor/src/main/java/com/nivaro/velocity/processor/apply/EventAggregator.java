@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowInput;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.delta.DeltaType;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
@@ -131,6 +132,7 @@ final class EventAggregator {
     private void addDelta(KeyWindows secondary, int kind) {
         secondary.writeInput(kind, event, input);
         outbox.addDelta(
+                kind == KeyWindows.KIND_BACKFILL ? DeltaType.BACKFILL : DeltaType.EVENT,
                 input.bytes.getArray(),
                 input.keyOffset,
                 input.keyLength,

@@ -15,7 +15,10 @@ public final class Inbox {
     private final long[] sequenceBySource;
     private final long[] offsetBySource;
     private final BackfillLossDetector lossDetector;
-    private final DeltaBatch header = new DeltaBatch();
+    private final ByteReader uncheckedDeltas = new ByteReader();
+
+    /** The run that {@link #acceptRun} has returned last. */
+    private final DeltaRun run = new DeltaRun();
 
     public Inbox(int partition, int partitionCount, PartitionWindows windows) {
         this.partition = partition;
@@ -40,39 +43,66 @@ public final class Inbox {
 
     /** Validates and consumes one batch. If it is malformed, {@code entry} is unchanged. */
     public void writeDeliverCommand(ByteReader batch, ByteWriter entry) {
-        int batchOffset = batch.getOffset();
-        header.readHeader(batch);
+        DeltaBatchHeader header = DeltaBatchHeader.read(batch);
         long schemaVersion = windows.getSchema().getRevision();
-        if (header.source >= sequenceBySource.length
-                || header.destination != partition
-                || header.schemaVersion > schemaVersion) {
+        if (header.destination() != partition || header.schemaVersion() > schemaVersion) {
             throw new MalformedDataException(
-                    "partition=%s with schema version=%s received deltas from source=%s for destination=%s with version=%s"
-                            .formatted(
-                                    partition, schemaVersion, header.source, header.destination, header.schemaVersion));
+                    "partition=%s with schema version=%s received %s".formatted(partition, schemaVersion, header));
         }
-        for (int index = 0; index < header.deltaCount; index++) {
-            windows.validateDelta(batch);
+        ByteWriter runs = new ByteWriter(batch.getRemaining());
+        DeltaRun received = new DeltaRun();
+        while (batch.hasRemaining()) {
+            writeRun(received.read(batch), runs);
         }
-        CommandType.DELIVER.writeCommand(batch.getArray(), batchOffset, batch.getOffset() - batchOffset, entry);
+        CommandType.DELIVER_RUNS.writeCommand(runs.getArray(), 0, runs.getSize(), entry);
     }
 
     /**
-     * Marks a committed batch as delivered and advances {@code command} to its first new delta. The caller must apply
-     * the deltas that remain in {@code command}: none of a repeated batch, and none of a batch that follows a gap.
+     * Validates a run from another replica, and adds it to the body of a {@link CommandType#DELIVER_RUNS}. If it is
+     * malformed, {@code body} is unchanged.
      */
-    public void acceptBatch(ByteReader command) {
-        header.readHeader(command);
-        long deliveredSequence = sequenceBySource[header.source];
-        if (header.previousSequence > deliveredSequence || header.getLastSequence() <= deliveredSequence) {
-            command.skipBytes(command.getRemaining());
-            return;
+    public void writeRun(DeltaRun received, ByteWriter body) {
+        if (received.source >= sequenceBySource.length) {
+            throw new MalformedDataException("source partition=%s does not exist".formatted(received.source));
         }
-        for (long sequence = header.firstSequence; sequence <= deliveredSequence; sequence++) {
-            command.skipBytes(command.readVarInt());
+        int start = received.wrapDeltas(uncheckedDeltas).getOffset();
+        for (int index = 0; index < received.deltaCount; index++) {
+            windows.validateDelta(uncheckedDeltas);
         }
-        sequenceBySource[header.source] = header.getLastSequence();
-        offsetBySource[header.source] = header.lastSourceOffset;
+        uncheckedDeltas.requireEnd();
+        received.writeHeader(body).writeVarLong(received.getDeltaBytes());
+        body.writeBytes(uncheckedDeltas.getArray(), start, received.getDeltaBytes());
+    }
+
+    /**
+     * Marks the next run of a committed command as delivered, and wraps {@code deltas} around its new deltas, which the
+     * caller must apply. Skips repeated runs and those that follow a gap, and returns false at the end of the command.
+     */
+    public boolean acceptRun(CommandType type, ByteReader command, ByteReader deltas) {
+        while (command.hasRemaining()) {
+            int source = (type == CommandType.DELIVER ? run.readReleased(command) : run.read(command)).source;
+            long deliveredSequence = sequenceBySource[source];
+            if (run.previousSequence <= deliveredSequence && run.lastSequence > deliveredSequence) {
+                run.wrapDeltas(deltas);
+                for (long sequence = run.lastSequence - run.deltaCount; sequence < deliveredSequence; sequence++) {
+                    deltas.skipBytes(deltas.readVarInt());
+                }
+                sequenceBySource[source] = run.lastSequence;
+                offsetBySource[source] = run.sourceOffset;
+                lossDetector.recordDelivery(source);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns whether {@link #checkLoss} must be called directly after the deltas of the accepted run are applied. */
+    public boolean needsLossCheck() {
+        return run.type == DeltaType.BACKFILL || run.startsTimeline();
+    }
+
+    public void checkLoss() {
+        lossDetector.checkRun(run);
     }
 
     public static void writeSkipCommand(int source, long sequence, ByteWriter entry) {
@@ -80,9 +110,12 @@ public final class Inbox {
         SizePrefix.endContent(entry.writeVarLong(source).writeVarLong(sequence), prefixOffset);
     }
 
-    public void applySkipCommand(ByteReader command) {
+    /** All earlier deltas must have been applied, and no later run accepted. */
+    public void applySkipCommand(ByteReader command, long logTime) {
         int source = command.readVarInt();
-        sequenceBySource[source] = Math.max(sequenceBySource[source], command.readVarLong());
+        long sequence = command.readVarLong();
+        lossDetector.checkSkip(source, sequenceBySource[source], sequence, logTime);
+        sequenceBySource[source] = Math.max(sequenceBySource[source], sequence);
     }
 
     /** Writes {@code [var source, var offset]} for every source. */

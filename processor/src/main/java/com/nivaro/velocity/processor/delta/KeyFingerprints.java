@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.delta;
 
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -20,22 +21,19 @@ public final class KeyFingerprints {
         return (char) Math.max((char) keyHash, ANY_KEY + 1);
     }
 
-    static void setFingerprint(byte[] list, int index, char fingerprint) {
-        CHARS.set(list, index * Character.BYTES, fingerprint);
+    static void writeFingerprint(char fingerprint, ByteWriter list) {
+        int offset = list.reserveBytes(Character.BYTES);
+        CHARS.set(list.getArray(), offset, fingerprint);
     }
 
-    /** Returns the number of fingerprints at the end of {@code list} that do not match {@code fingerprint}. */
-    public static int countTrailingMismatches(byte[] list, char fingerprint) {
-        int count = 0;
-        for (int offset = list.length - Character.BYTES;
-                fingerprint != ANY_KEY && offset >= 0;
-                offset -= Character.BYTES) {
-            char listed = (char) CHARS.get(list, offset);
+    /** Returns whether the list from {@code start} to {@code end} can match {@code fingerprint}. An empty list can. */
+    public static boolean matchesAny(byte[] array, int start, int end, char fingerprint) {
+        for (int offset = start; offset < end - 1; offset += Character.BYTES) {
+            char listed = (char) CHARS.get(array, offset);
             if (listed == fingerprint || listed == ANY_KEY) {
-                break;
+                return true;
             }
-            count++;
         }
-        return count;
+        return start == end || fingerprint == ANY_KEY;
     }
 }

@@ -24,8 +24,10 @@ public enum CommandType {
     REPEAT_BINDING(5),
     /** A repeated decision: the value of its outcome record. */
     REPLAY_OUTCOME(7),
-    /** A batch of deltas from a source partition; see {@code DeltaBatch}. */
+    /** The deltas of one source, as release 0.1.0 logged them. */
     DELIVER(8),
+    /** Deltas of any sources: a sequence of {@code DeltaRun}s. */
+    DELIVER_RUNS(60),
     /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
     TRIM(9),
     /** The {@code var} offset of an earlier digest command and the owner's {@code i64} digest at that offset. */

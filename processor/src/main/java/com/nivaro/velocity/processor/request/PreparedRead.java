@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.delta.KeyFingerprints;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,14 @@ public interface PreparedRead {
     /** Returns the {@linkplain KeyFingerprints fingerprint} of the deltas that can change the answer. */
     default char getKeyFingerprint() {
         return KeyFingerprints.ANY_KEY;
+    }
+
+    /** Announces that {@link #writeAnswer} follows soon, so that the cache misses of several reads overlap. */
+    default void prefetchAnswer() {}
+
+    /** Returns the error with which to answer instead of {@link #writeAnswer}, which has the same arguments; or null. */
+    default @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+        return null;
     }
 
     /**

@@ -13,6 +13,7 @@ import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.PartitionLineage;
+import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
@@ -165,6 +166,13 @@ public final class ReadRequests {
         @Override
         public char getKeyFingerprint() {
             return KeyFingerprints.fromKeyHash(ClusterLayout.hashKey(key, 0, key.length));
+        }
+
+        @Override
+        public void prefetchAnswer() {
+            WindowStore store =
+                    allWindows.getWindows(streamId, keyIndex).getColumns().getStore();
+            store.prefetch(store.hashKey(key, 0, key.length));
         }
 
         @Override

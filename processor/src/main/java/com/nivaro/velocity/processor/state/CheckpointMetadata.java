@@ -1,7 +1,6 @@
 package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.compiler.SchemaException;
-import com.nivaro.velocity.processor.delta.DeltaQueue;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -21,7 +20,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
     /** The format of release 0.1.0, which lacks the sections that {@link #restoreState} reads conditionally. */
     private static final int RELEASED_VERSION = 4;
 
-    /** Captures the state. Any thread may call the result, which does the work that grows with the outbox. */
+    /** Captures the state. Any thread may call the result, which joins the parts. */
     public Supplier<byte[]> captureState(PartitionComponents components) {
         ByteWriter metadata = new ByteWriter(1024).writeByte(VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
@@ -42,10 +41,10 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         components.inbox().getLossDetector().writeCheckpoint(metadata);
         components.lineage().writeCheckpoint(metadata);
         new TimeSteps(components).writeCheckpoint(metadata);
-        List<DeltaQueue> queues = components.outbox().createSnapshot();
+        List<byte[]> outboxParts = components.outbox().encodeCheckpoint();
         return () -> {
             ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
-            queues.forEach(queue -> queue.writeCheckpoint(encoded));
+            outboxParts.forEach(encoded::writeBytes);
             return encoded.toByteArray();
         };
     }
@@ -84,7 +83,9 @@ public record CheckpointMetadata(int partition, int partitionCount) {
             components.lineage().restoreCheckpoint(metadata);
         }
         new TimeSteps(components).restoreCheckpoint(metadata, isReleased);
-        components.outbox().restoreCheckpoint(metadata);
+        components
+                .outbox()
+                .restoreCheckpoint(metadata, isReleased, components.progress().getOffset());
         metadata.requireEnd();
     }
 }

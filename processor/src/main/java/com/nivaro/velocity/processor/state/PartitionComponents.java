@@ -26,13 +26,14 @@ public record PartitionComponents(
         StateDigest digest = new StateDigest();
         WindowInputLog inputLog = new WindowInputLog();
         PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog, digest);
+        RecentRecords records = new RecentRecords(hashSeed, digest);
         return new PartitionComponents(
                 new ApplyProgress(),
                 digest,
-                new RecentRecords(hashSeed, digest),
+                records,
                 windows,
                 inputLog,
-                new Outbox(partition, partitionCount, schema.getRevision()),
+                new Outbox(partition, partitionCount, schema.getRevision(), records::putLocalRecord),
                 new Inbox(partition, partitionCount, windows),
                 new OutcomeFeed(schema.getStreams().size()),
                 new KeyStateUpdates(),
@@ -55,5 +56,6 @@ public record PartitionComponents(
     public void close() {
         records.close();
         windows.close();
+        outbox.close();
     }
 }

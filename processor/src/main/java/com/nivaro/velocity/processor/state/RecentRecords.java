@@ -55,6 +55,12 @@ public final class RecentRecords implements AutoCloseable {
         }
     }
 
+    /** Puts a record that differs between replicas, and so is not in the digest. */
+    void putLocalRecord(byte[] key, ByteWriter value) {
+        active.put(key, 0, key.length, value.getArray(), 0, value.getSize());
+        activeBytes += key.length + value.getSize();
+    }
+
     public byte @Nullable [] findRecord(byte[] key) {
         return findRecord(active.hashKey(key, 0, key.length), key);
     }

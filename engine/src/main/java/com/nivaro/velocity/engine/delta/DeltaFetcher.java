@@ -1,0 +1,135 @@
+package com.nivaro.velocity.engine.delta;
+
+import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.PeerMessenger;
+import com.nivaro.velocity.processor.delta.Outbox;
+import com.nivaro.velocity.protocol.NodeAddress;
+import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fetches the deltas that a shard's owners know of but lack: after a lost message, a change of owner or an outage. It
+ * asks for one batch per pair of partitions at a time, takes the pairs in turn with the short lags first, and limits
+ * the rate, so that a backlog delays neither requests nor other sources.
+ */
+final class DeltaFetcher {
+    /** About 300,000 deltas per second, in addition to the traffic that the lagging pairs receive meanwhile. */
+    private static final long NANOS_PER_BYTE = 125;
+
+    private static final int MAX_CREDIT_BYTES = 2 * Outbox.BLOCK_BYTES;
+    private static final int TYPICAL_DELTA_BYTES = 32;
+    private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+    /** What one owner lacks of one source. */
+    static final class Lag {
+        private final DeltaReceiver receiver;
+        private final int source;
+        private long announcedSequence;
+        private boolean isQueued;
+        private @Nullable Attempt attempt;
+
+        Lag(DeltaReceiver receiver, int source) {
+            this.receiver = receiver;
+            this.source = source;
+        }
+
+        void cancel() {
+            announcedSequence = 0;
+        }
+
+        private int estimateBatchBytes() {
+            long deltaCount = announcedSequence - receiver.getLoggedSequence(source);
+            return Math.clamp(deltaCount, 0, Outbox.BLOCK_BYTES / TYPICAL_DELTA_BYTES) * TYPICAL_DELTA_BYTES;
+        }
+    }
+
+    private record Attempt(Lag lag, int reservedBytes, long retryNanos) {}
+
+    private final PeerMessenger messenger;
+    private final Suppliers suppliers;
+    private final ArrayDeque<Lag> shortLags = new ArrayDeque<>();
+    private final ArrayDeque<Lag> longLags = new ArrayDeque<>();
+    private final ArrayDeque<Attempt> attempts = new ArrayDeque<>();
+    private long creditBytes;
+    private long reservedBytes;
+    private long creditNanos;
+
+    DeltaFetcher(PeerMessenger messenger, Suppliers suppliers, long nowNanos) {
+        this.messenger = messenger;
+        this.suppliers = suppliers;
+        creditNanos = nowNanos;
+    }
+
+    void recordLag(Lag lag, long announcedSequence) {
+        lag.announcedSequence = Math.max(lag.announcedSequence, announcedSequence);
+        if (!lag.isQueued && lag.attempt == null) {
+            enqueueLag(lag);
+        }
+    }
+
+    /** Raises the limit by deltas that were dropped on arrival, so that a backlog shrinks at any rate of traffic. */
+    void addCredit(long byteCount) {
+        creditBytes = Math.min(creditBytes + byteCount, MAX_CREDIT_BYTES);
+    }
+
+    void recordProgress(Lag lag, int batchBytes) {
+        creditBytes -= batchBytes;
+        if (lag.attempt != null) {
+            endAttempt(lag.attempt);
+        }
+    }
+
+    /** Sends the requests that are due, and returns the next deadline. */
+    long poll(long nowNanos) {
+        addCredit(Math.max(0, nowNanos - creditNanos) / NANOS_PER_BYTE);
+        creditNanos = nowNanos;
+        while (!attempts.isEmpty() && attempts.getFirst().retryNanos <= nowNanos) {
+            Attempt attempt = attempts.remove();
+            if (attempt.equals(attempt.lag.attempt)) {
+                endAttempt(attempt);
+            }
+        }
+        long deadline = Instants.NO_DEADLINE;
+        while (!shortLags.isEmpty() || !longLags.isEmpty()) {
+            if (creditBytes <= reservedBytes) {
+                deadline = nowNanos + (Outbox.BLOCK_BYTES / 4 + reservedBytes - creditBytes) * NANOS_PER_BYTE;
+                break;
+            }
+            startAttempt(shortLags.isEmpty() ? longLags.remove() : shortLags.remove(), nowNanos);
+        }
+        return attempts.isEmpty() ? deadline : Math.min(deadline, attempts.getFirst().retryNanos);
+    }
+
+    private void enqueueLag(Lag lag) {
+        int batchBytes = lag.estimateBatchBytes();
+        lag.isQueued = batchBytes > 0;
+        if (lag.isQueued) {
+            (batchBytes < Outbox.BLOCK_BYTES ? shortLags : longLags).add(lag);
+        }
+    }
+
+    /** An attempt that cannot be sent only waits for its retry. */
+    private void startAttempt(Lag lag, long nowNanos) {
+        lag.isQueued = false;
+        int batchBytes = lag.estimateBatchBytes();
+        if (batchBytes == 0) {
+            return;
+        }
+        int nodeId = suppliers.findSender(lag.source, nowNanos);
+        boolean canSend = nodeId != NodeAddress.NO_NODE && messenger.isWritable(nodeId) && lag.receiver.canLog();
+        if (canSend) {
+            long loggedSequence = lag.receiver.getLoggedSequence(lag.source);
+            BatchResponder.sendRequest(messenger, nodeId, lag.source, lag.receiver.partition, loggedSequence);
+        }
+        lag.attempt = new Attempt(lag, canSend ? batchBytes : 0, nowNanos + RETRY_DELAY_NANOS);
+        reservedBytes += lag.attempt.reservedBytes;
+        attempts.add(lag.attempt);
+    }
+
+    private void endAttempt(Attempt attempt) {
+        reservedBytes -= attempt.reservedBytes;
+        attempt.lag.attempt = null;
+        enqueueLag(attempt.lag);
+    }
+}

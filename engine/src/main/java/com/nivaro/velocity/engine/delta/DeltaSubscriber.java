@@ -1,0 +1,192 @@
+package com.nivaro.velocity.engine.delta;
+
+import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.PeerMessageType;
+import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.processor.delta.DeltaRun;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The receiving side of a shard: it subscribes to every source for all destinations here, starts the rounds that reads
+ * ask for, passes statements to the destinations, and reports what those have applied.
+ */
+final class DeltaSubscriber {
+    /** While rounds follow each other closely, only the first after this time selects suppliers and subscribes. */
+    private static final long RENEWAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    private final ShardContext context;
+    private final SourceProofs proofs;
+    private final Suppliers suppliers;
+    private final List<DeltaDestination> destinations = new ArrayList<>();
+    private final @Nullable DeltaDestination[] destinationsByPartition;
+    private final Statement statement = new Statement();
+    private final DeltaRun run = new DeltaRun();
+
+    /** The sources whose statements have had a gap since their last summary. */
+    private final BitSet summarySources = new BitSet();
+
+    /** The sources of which a statement has been recorded for the current {@link #id}. */
+    private final BitSet knownSources = new BitSet();
+
+    private long id;
+    private long nextRenewalNanos;
+    private long nextReportNanos;
+
+    DeltaSubscriber(ShardContext context, SourceProofs proofs, Suppliers suppliers, long firstId, long nowNanos) {
+        id = firstId;
+        this.context = context;
+        this.proofs = proofs;
+        this.suppliers = suppliers;
+        destinationsByPartition = new DeltaDestination[proofs.getSourceCount()];
+        nextReportNanos = nowNanos;
+    }
+
+    /** The new destination lacks all earlier notices, so the shard starts again as another subscriber. */
+    void addDestination(DeltaDestination destination) {
+        knownSources.stream().forEach(this::resetSource);
+        knownSources.clear();
+        summarySources.clear();
+        id++;
+        destinations.add(destination);
+        destinationsByPartition[destination.partition] = destination;
+        requestRenewal();
+    }
+
+    void removeDestination(DeltaDestination destination) {
+        destinations.remove(destination);
+        destinationsByPartition[destination.partition] = null;
+        requestRenewal();
+    }
+
+    void requestRenewal() {
+        nextRenewalNanos = Long.MIN_VALUE;
+        proofs.requestRound();
+    }
+
+    /** Sends what is due, and returns the next deadline. */
+    long poll(long nowNanos) {
+        if (destinations.isEmpty()) {
+            return Instants.NO_DEADLINE;
+        }
+        long tickNanos = DeltaIntervals.getTickNanos(context.getLayout());
+        if (nowNanos >= proofs.getNextRoundNanos(tickNanos)) {
+            startRound(nowNanos);
+        }
+        if (nowNanos >= nextReportNanos) {
+            nextReportNanos = Instants.getNextMultiple(nowNanos, DeltaIntervals.getTrimNanos(context.getLayout()));
+            suppliers
+                    .getSourcesByNode()
+                    .forEach((nodeId, sources) -> sources.stream().forEach(source -> sendReport(nodeId, source)));
+        }
+        return Math.min(proofs.getNextRoundNanos(tickNanos), nextReportNanos);
+    }
+
+    void receiveStatements(int fromNodeId, ByteReader body, long nowNanos) {
+        if (body.readLong() != id) {
+            return;
+        }
+        while (body.hasRemaining()) {
+            statement.read(context, body);
+            int source = statement.source;
+            if (statement.provenRound != Instants.NEVER) {
+                suppliers.recordProof(source, fromNodeId, statement.provenRound, nowNanos);
+            }
+            if (proofs.isContradictedBy(statement)) {
+                resetSource(source);
+            }
+            if (statement.endOffset >= proofs.getAnnouncedOffset(source)) {
+                suppliers.recordSender(source, fromNodeId, nowNanos);
+            }
+            knownSources.set(source);
+            receiveItems(body, nowNanos);
+            if (statement.startOffset <= proofs.getAnnouncedOffset(source)) {
+                proofs.recordStatement(statement);
+                if (statement.startOffset == 0) {
+                    summarySources.clear(source);
+                }
+            } else if (!summarySources.get(source)) {
+                summarySources.set(source);
+                requestRenewal();
+            }
+        }
+    }
+
+    private void receiveItems(ByteReader body, long nowNanos) {
+        for (int tag = body.readVarInt(); tag != Statement.END_TAG; tag = body.readVarInt()) {
+            int partition = Statement.getDestination(tag);
+            long lastSequence = body.readCounter();
+            int fingerprintBytes = body.readVarInt();
+            int fingerprintsOffset = body.skipBytes(fingerprintBytes);
+            if (partition < 0
+                    || partition >= destinationsByPartition.length
+                    || (Statement.hasRun(tag) && run.read(body).getSource() != statement.source)) {
+                throw new MalformedDataException(
+                        "the statement of source=%s has an invalid item with tag=%s".formatted(statement.source, tag));
+            }
+            DeltaDestination destination = destinationsByPartition[partition];
+            if (destination == null) {
+                continue;
+            }
+            destination.notices.addNotice(
+                    statement.source, lastSequence, body.getArray(), fingerprintsOffset, fingerprintBytes);
+            DeltaReceiver receiver = destination.receiver;
+            if (receiver != null) {
+                if (Statement.hasRun(tag)) {
+                    receiver.receiveRun(run, statement.schemaVersion, nowNanos);
+                }
+                receiver.recordNotice(statement.source, lastSequence);
+            }
+        }
+    }
+
+    private void resetSource(int source) {
+        for (DeltaDestination destination : destinations) {
+            destination.notices.removeSource(source);
+            if (destination.receiver != null) {
+                destination.receiver.forgetNotices(source);
+            }
+        }
+        proofs.resetSource(source);
+    }
+
+    private void startRound(long round) {
+        proofs.startRound(round);
+        if (round < nextRenewalNanos) {
+            for (int nodeId : suppliers.getSourcesByNode().keySet()) {
+                sendRequest(nodeId, new RoundRequest(id, round, null));
+            }
+            return;
+        }
+        nextRenewalNanos = round + RENEWAL_INTERVAL_NANOS;
+        suppliers.selectSuppliers(round);
+        BitSet partitions = new BitSet();
+        BitSet ownedPartitions = new BitSet();
+        for (DeltaDestination destination : destinations) {
+            partitions.set(destination.partition);
+            ownedPartitions.set(destination.partition, destination.receiver != null);
+        }
+        suppliers.getSourcesByNode().forEach((nodeId, sources) -> {
+            var subscription = new RoundRequest.Subscription(partitions, ownedPartitions, sources, summarySources);
+            sendRequest(nodeId, new RoundRequest(id, round, subscription));
+        });
+    }
+
+    private void sendRequest(int nodeId, RoundRequest request) {
+        context.messenger().broadcastMessage(PeerMessageType.ROUND_REQUEST, nodeId, request::write);
+    }
+
+    private void sendReport(int nodeId, int source) {
+        ByteWriter body = context.messenger().beginMessage(PeerMessageType.DELIVERED_DELTAS, nodeId, source);
+        for (DeltaDestination destination : destinations) {
+            OutboxTrimmer.writeDelivery(destination.partition, destination.state.getDeliveredSequence(source), body);
+        }
+        context.messenger().endMessage();
+    }
+}

@@ -1,0 +1,103 @@
+package com.nivaro.velocity.engine.delta;
+
+import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.protocol.Timelines;
+import java.util.Arrays;
+
+/**
+ * What a shard knows about every source, for all its destinations together: through which offset it has the notices of
+ * their deltas, and the last round that those cover. A round's number is the monotonic instant at which it started.
+ */
+public final class SourceProofs {
+    private final long[] announcedOffsets;
+    private final long[] provenRounds;
+
+    /** By source: the last round that had started when its announced offset rose. */
+    private final long[] announcementRounds;
+
+    private long lastRound;
+    private long commonRound = Instants.NEVER;
+    private boolean isCommonRoundOutdated;
+    private boolean isRoundRequested;
+    private long changeCount;
+
+    SourceProofs(int partitionCount, long nowNanos) {
+        announcedOffsets = new long[partitionCount];
+        provenRounds = new long[partitionCount];
+        announcementRounds = new long[partitionCount];
+        Arrays.fill(provenRounds, Instants.NEVER);
+        lastRound = nowNanos;
+    }
+
+    /** Returns the number of a round that starts after this call. */
+    public long requestRound() {
+        isRoundRequested = true;
+        return lastRound + 1;
+    }
+
+    /** Returns the last round that every source has proven, or {@link Instants#NEVER}. */
+    public long getCommonRound() {
+        if (isCommonRoundOutdated) {
+            isCommonRoundOutdated = false;
+            long lowest = Long.MAX_VALUE;
+            for (long round : provenRounds) {
+                lowest = Math.min(lowest, round);
+            }
+            commonRound = lowest;
+        }
+        return commonRound;
+    }
+
+    /** Returns a number that rises whenever a source's offset or round may have changed. */
+    public long getChangeCount() {
+        return changeCount;
+    }
+
+    int getSourceCount() {
+        return provenRounds.length;
+    }
+
+    long getProvenRound(int source) {
+        return provenRounds[source];
+    }
+
+    long getAnnouncedOffset(int source) {
+        return announcedOffsets[source];
+    }
+
+    long getNextRoundNanos(long tickNanos) {
+        return Instants.getNextMultiple(lastRound, isRoundRequested ? tickNanos : DeltaIntervals.BACKGROUND_NANOS);
+    }
+
+    void startRound(long round) {
+        lastRound = round;
+        isRoundRequested = false;
+    }
+
+    /** Returns whether {@code statement} shows an accepted data loss, after which announced deltas may never arrive. */
+    boolean isContradictedBy(Statement statement) {
+        long offset = announcedOffsets[statement.source];
+        return Timelines.getSequenceBase(statement.endOffset) != Timelines.getSequenceBase(offset)
+                || (statement.endOffset < offset && statement.provenRound > announcementRounds[statement.source]);
+    }
+
+    /** All notices of {@code statement} must have been recorded, and it must leave no gap. */
+    void recordStatement(Statement statement) {
+        int source = statement.source;
+        if (statement.endOffset > announcedOffsets[source]) {
+            announcedOffsets[source] = statement.endOffset;
+            announcementRounds[source] = lastRound;
+        }
+        if (statement.provenRound > provenRounds[source]) {
+            isCommonRoundOutdated |= provenRounds[source] == commonRound;
+            provenRounds[source] = statement.provenRound;
+        }
+        changeCount++;
+    }
+
+    void resetSource(int source) {
+        announcedOffsets[source] = 0;
+        provenRounds[source] = Instants.NEVER;
+        commonRound = Instants.NEVER;
+    }
+}

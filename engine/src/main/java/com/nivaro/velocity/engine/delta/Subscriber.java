@@ -1,0 +1,39 @@
+package com.nivaro.velocity.engine.delta;
+
+import com.nivaro.velocity.engine.context.PeerMessageType;
+import com.nivaro.velocity.engine.context.PeerMessenger;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** A shard that has subscribed to sources on this one, and the next message to it. */
+final class Subscriber {
+    final int nodeId;
+    final long id;
+    final List<Feed> feeds = new ArrayList<>();
+    final ByteWriter statements = new ByteWriter();
+
+    BitSet destinations = new BitSet();
+    BitSet ownedDestinations = new BitSet();
+    long expiryNanos;
+
+    /** Whether the last of {@link #statements} is incomplete, and takes the new runs of its source. */
+    boolean takesRuns;
+
+    Subscriber(int nodeId, long id) {
+        this.nodeId = nodeId;
+        this.id = id;
+    }
+
+    void sendStatements(PeerMessenger messenger) {
+        if (!statements.isEmpty()) {
+            messenger
+                    .beginMessage(PeerMessageType.STATEMENTS, nodeId, destinations.nextSetBit(0))
+                    .writeLong(id)
+                    .writeBytes(statements.getArray(), 0, statements.getSize());
+            messenger.endMessage();
+            statements.clear();
+        }
+    }
+}

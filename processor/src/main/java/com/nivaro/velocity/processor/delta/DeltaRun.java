@@ -1,0 +1,114 @@
+package com.nivaro.velocity.processor.delta;
+
+import com.nivaro.velocity.processor.format.FormatVersions;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+
+/**
+ * A reusable view of consecutive deltas of one type from one source to one destination: those that one log entry has
+ * produced. A run has the same header in the outbox, in messages and in the destination's log.
+ *
+ * <pre>
+ * var source
+ * var deltaCount × 16 + startsTimeline × 8 + type
+ * var lastSequence
+ * var previousSequence, only if startsTimeline
+ * var sourceOffset
+ * var length, and the deltas, each of which starts with its own var length
+ * </pre>
+ */
+public final class DeltaRun {
+    private static final int STARTS_TIMELINE = DeltaType.MAX_CODE + 1;
+    private static final int COUNT_SHIFT = 4;
+    private static final int RELEASED_VERSION = 2;
+
+    int source;
+    DeltaType type = DeltaType.EVENT;
+    int deltaCount;
+
+    /** The number of the delta before the first. It is {@code lastSequence - deltaCount} unless a timeline starts. */
+    long previousSequence;
+
+    long lastSequence;
+
+    /** The offset in the source partition of the command that produced the last delta. */
+    long sourceOffset;
+
+    private byte[] array = {};
+    private int deltasOffset;
+    private int deltasLength;
+
+    public int getSource() {
+        return source;
+    }
+
+    public long getPreviousSequence() {
+        return previousSequence;
+    }
+
+    public long getLastSequence() {
+        return lastSequence;
+    }
+
+    public int getDeltaBytes() {
+        return deltasLength;
+    }
+
+    /** Advances {@code reader} past one run, whose array must not change while this view is used. */
+    public DeltaRun read(ByteReader reader) {
+        source = reader.readVarInt();
+        int flags = reader.readVarInt();
+        type = DeltaType.fromCode(flags & DeltaType.MAX_CODE);
+        deltaCount = flags >>> COUNT_SHIFT;
+        lastSequence = reader.readCounter();
+        previousSequence = (flags & STARTS_TIMELINE) == 0 ? lastSequence - deltaCount : reader.readCounter();
+        sourceOffset = reader.readCounter();
+        if (deltaCount == 0 || previousSequence < 0 || previousSequence > lastSequence - deltaCount) {
+            throw new MalformedDataException("delta run has deltaCount=%s, previousSequence=%s and lastSequence=%s"
+                    .formatted(deltaCount, previousSequence, lastSequence));
+        }
+        return readDeltas(reader, reader.readVarInt());
+    }
+
+    /** Consumes the body of a {@code CommandType#DELIVER}, which release 0.1.0 logged. */
+    DeltaRun readReleased(ByteReader command) {
+        source = FormatVersions.readVersion(command, RELEASED_VERSION, "delta batch")
+                .readVarInt();
+        // The destination and the schema version.
+        command.readVarLong();
+        command.readVarLong();
+        type = DeltaType.BACKFILL;
+        previousSequence = command.readVarLong();
+        long firstSequence = command.readVarLong();
+        deltaCount = command.readVarInt();
+        lastSequence = firstSequence + deltaCount - 1;
+        sourceOffset = command.readVarLong();
+        return readDeltas(command, command.getRemaining());
+    }
+
+    boolean startsTimeline() {
+        return previousSequence != lastSequence - deltaCount;
+    }
+
+    ByteReader wrapDeltas(ByteReader reader) {
+        return reader.wrap(array, deltasOffset, deltasLength);
+    }
+
+    /** Writes everything before the length of the deltas. */
+    ByteWriter writeHeader(ByteWriter writer) {
+        int flags = deltaCount << COUNT_SHIFT | (startsTimeline() ? STARTS_TIMELINE : 0) | type.code;
+        writer.writeVarLong(source).writeVarLong(flags).writeVarLong(lastSequence);
+        if (startsTimeline()) {
+            writer.writeVarLong(previousSequence);
+        }
+        return writer.writeVarLong(sourceOffset);
+    }
+
+    private DeltaRun readDeltas(ByteReader reader, int length) {
+        array = reader.getArray();
+        deltasLength = length;
+        deltasOffset = reader.skipBytes(length);
+        return this;
+    }
+}
