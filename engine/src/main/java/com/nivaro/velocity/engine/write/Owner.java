@@ -65,7 +65,7 @@ public final class Owner {
 
     void addWrite(PendingWrite write) {
         pendingWeight += write.weight;
-        latches.acquireLatches(write);
+        latches.addWrite(write);
     }
 
     /** Returns whether new writes must wait. */
@@ -112,7 +112,8 @@ public final class Owner {
     public long poll(long nowNanos) {
         long deadline = isChangingSchema() ? Instants.NO_DEADLINE : backfiller.poll(writeQueue, nowNanos);
         deadline = Math.min(deadline, lookups.poll(nowNanos));
-        return ((lookups.hasCompleted() && clock.isKnown()) || schemaUpdater.canPropose(pendingWeight > 0))
+        return (((latches.hasAddedWrites() || lookups.hasCompleted()) && clock.isKnown())
+                                || schemaUpdater.canPropose(pendingWeight > 0))
                         && raft.canPropose()
                         && !proposer.isSteppingTime()
                 ? nowNanos
@@ -134,6 +135,7 @@ public final class Owner {
     }
 
     private void addCompletedWrites(long nowNanos) {
+        latches.acquireLatches();
         String timeProblem = clock.findProblem(proposer.getLogTime());
         // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
         long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;

@@ -3,6 +3,8 @@ package com.nivaro.velocity.engine.write;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.agrona.collections.Long2LongHashMap;
 import org.agrona.collections.Long2ObjectHashMap;
@@ -19,27 +21,57 @@ final class RecordLatches {
     private static final long SHARED = 1;
     private static final long EXCLUSIVE_WEIGHT = 1L << 32;
 
+    /** This many writes take their latches together, so that their cache misses overlap. */
+    private static final int BATCH_SIZE = 32;
+
     private final Hasher64 hasher;
+    private final List<PendingWrite> addedWrites = new ArrayList<>();
 
     /** The number of shared holders, plus {@link #EXCLUSIVE_WEIGHT} for an exclusive one. */
-    private final Long2LongHashMap weightByHash = new Long2LongHashMap(0);
+    private final Long2LongHashMap weightByHash = new Long2LongHashMap(256, 0.3f, 0);
 
     private final Long2ObjectHashMap<ArrayDeque<PendingWrite>> waitersByHash = new Long2ObjectHashMap<>();
     private final Consumer<PendingWrite> acquireListener;
+
+    /** Keeps the compiler from removing loads that only fill the cache. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSink;
 
     RecordLatches(long hashSeed, Consumer<PendingWrite> acquireListener) {
         hasher = Hashing.polymurHash2_0(0, hashSeed);
         this.acquireListener = acquireListener;
     }
 
-    /** Takes all latches of {@code write} at once, now or when they are free, and then calls the listener. */
-    void acquireLatches(PendingWrite write) {
+    /** Queues {@code write} for {@link #acquireLatches}. */
+    void addWrite(PendingWrite write) {
         int exclusiveCount = write.keys.length - write.snapshotCount;
         for (int index = 0; index < write.keys.length; index++) {
             write.latches[index] =
                     hasher.hashBytesToLong(write.keys[index]) << 1 | (index < exclusiveCount ? 0 : SHARED);
         }
-        acquireOrWait(write);
+        addedWrites.add(write);
+        if (addedWrites.size() == BATCH_SIZE) {
+            acquireLatches();
+        }
+    }
+
+    boolean hasAddedWrites() {
+        return !addedWrites.isEmpty();
+    }
+
+    /** Takes all latches of each added write at once, now or when they are free, and then calls the listener. */
+    void acquireLatches() {
+        long sink = 0;
+        for (PendingWrite write : addedWrites) {
+            for (long latch : write.latches) {
+                sink += weightByHash.get(latch >>> 1);
+            }
+        }
+        prefetchSink = sink;
+        for (PendingWrite write : addedWrites) {
+            acquireOrWait(write);
+        }
+        addedWrites.clear();
     }
 
     void releaseLatch(long latch) {
@@ -54,6 +86,7 @@ final class RecordLatches {
 
     void forEachWaiter(Consumer<PendingWrite> action) {
         waitersByHash.values().forEach(waiters -> waiters.forEach(action));
+        addedWrites.forEach(action);
     }
 
     private void acquireOrWait(PendingWrite write) {

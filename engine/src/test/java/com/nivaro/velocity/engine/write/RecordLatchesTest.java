@@ -20,7 +20,8 @@ class RecordLatchesTest {
     @Test
     void grantsOneKeyInArrivalOrder() {
         List<PendingWrite> writes = List.of(createWrite(0, 1), createWrite(0, 1), createWrite(0, 1));
-        writes.forEach(latches::acquireLatches);
+        writes.forEach(latches::addWrite);
+        latches.acquireLatches();
         for (PendingWrite write : writes) {
             assertThat(holders).containsExactly(write);
             releaseLatches(holders.removeFirst());
@@ -31,7 +32,8 @@ class RecordLatchesTest {
     @Test
     void sharesASnapshotKeyUntilAnExclusiveWriteWaits() {
         List<PendingWrite> writes = List.of(createWrite(1, 7), createWrite(1, 7), createWrite(0, 7), createWrite(1, 7));
-        writes.forEach(latches::acquireLatches);
+        writes.forEach(latches::addWrite);
+        latches.acquireLatches();
         assertThat(holders).isEqualTo(writes.subList(0, 2));
         releaseLatches(holders.removeFirst());
         releaseLatches(holders.removeFirst());
@@ -48,9 +50,10 @@ class RecordLatchesTest {
         int releasedCount = 0;
         while (submittedCount < 40 || !holders.isEmpty()) {
             if (submittedCount < 40 && (holders.isEmpty() || random.nextInt(3) > 0)) {
-                latches.acquireLatches(createWrite(
+                latches.addWrite(createWrite(
                         random.nextInt(2),
                         random.ints(0, 4).distinct().limit(random.nextInt(1, 3)).toArray()));
+                latches.acquireLatches();
                 submittedCount++;
             } else {
                 releaseLatches(holders.remove(random.nextInt(holders.size())));
