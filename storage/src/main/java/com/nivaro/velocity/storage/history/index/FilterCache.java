@@ -48,7 +48,7 @@ public final class FilterCache {
 
     public synchronized long getLoadedBytes() {
         return plannedCounts.keySet().stream()
-                .mapToLong(filter -> filter.getLoaded().memory().byteSize())
+                .mapToLong(filter -> filter.getLoaded().getByteCount())
                 .sum();
     }
 

@@ -9,20 +9,23 @@ import org.jspecify.annotations.Nullable;
 public final class FilterQuery {
     private static final int MAX_PROBE_COUNT = 256;
 
+    // The fields of a probe, which tests one key against the next group of planes of one filter.
+    private static final int WORD_ADDRESS = 0;
+    private static final int START_SLOT = 1;
+    private static final int KEY_INDEX = 2;
+    private static final int REMAINING_PLANE_COUNT = 3;
+    private static final int GROUP_ADDRESS = 4;
+    private static final int PLANE_BYTES = 5;
+    private static final int PROBE_LENGTH = 6;
+
     private @Nullable Fingerprinter fingerprinter;
     private long[] fingerprints = new long[64];
     private long[] coefficients = new long[64];
     private long[] idTimes = new long[64];
     private int keyCount;
 
-    // A probe tests one key against the next group of planes of one filter.
-    private final long[] groupAddresses = new long[MAX_PROBE_COUNT];
-    private final long[] wordAddresses = new long[MAX_PROBE_COUNT];
-    private final long[] planeBytes = new long[MAX_PROBE_COUNT];
-    private final long[] startSlots = new long[MAX_PROBE_COUNT];
-    private final int[] remainingPlaneCounts = new int[MAX_PROBE_COUNT];
-    private final int[] keyIndexes = new int[MAX_PROBE_COUNT];
-    private final int[] openProbes = new int[MAX_PROBE_COUNT];
+    private final long[] probes = new long[MAX_PROBE_COUNT * PROBE_LENGTH];
+    private int probesEnd;
 
     /** Keeps the compiler from removing loads that only fill the cache. */
     @SuppressWarnings("UnusedVariable")
@@ -62,85 +65,107 @@ public final class FilterQuery {
     /** Collects the probes of all runs first, so that the cache misses of even a single key overlap. */
     void queryRuns(IndexView.OpenRun[] runs, boolean[] matches) {
         Arrays.fill(matches, 0, keyCount, false);
-        int probeCount = 0;
+        probesEnd = 0;
         for (IndexView.OpenRun run : runs) {
-            IdRanges idRanges = run.run().idRanges();
-            for (int key = 0; key < keyCount; key++) {
-                OpenSlice slice = idRanges.mayContain(idTimes[key]) ? run.findSlice(fingerprints[key]) : null;
-                if (slice == null) {
-                    continue;
-                }
-                LoadedFilter filter = slice.filter.getLoaded();
-                if (filter.planeCount() == 0) {
-                    matches[key] = true;
-                    continue;
-                }
-                long startSlot = slice.filter.computeStartSlot(fingerprints[key]);
-                groupAddresses[probeCount] = filter.memory().address();
-                wordAddresses[probeCount] = filter.getAddress(0, startSlot >>> 6);
-                planeBytes[probeCount] = filter.shape().getPlaneBytes();
-                startSlots[probeCount] = startSlot;
-                remainingPlaneCounts[probeCount] = filter.planeCount();
-                keyIndexes[probeCount] = key;
-                openProbes[probeCount] = probeCount;
-                if (++probeCount == MAX_PROBE_COUNT) {
-                    runProbes(probeCount, matches);
-                    probeCount = 0;
+            int stepKeyCount = run.slices().length == 1 ? MAX_PROBE_COUNT : 1;
+            for (int start = 0; start < keyCount; start += stepKeyCount) {
+                OpenSlice slice = run.findSlice(fingerprints[start]);
+                if (slice != null) {
+                    addProbes(
+                            slice.filter,
+                            run.run().idRanges(),
+                            start,
+                            Math.min(keyCount, start + stepKeyCount),
+                            matches);
                 }
             }
         }
-        runProbes(probeCount, matches);
+        runProbes(matches);
     }
 
-    private void runProbes(int probeCount, boolean[] matches) {
-        for (int openCount = probeCount; openCount > 0; ) {
-            prefetchWords(openCount);
-            openCount = advanceProbes(probeGroups(openCount), matches);
+    /** Adds a probe for each key from {@code start} up to {@code end} that needs one. */
+    private void addProbes(SliceFilter filter, IdRanges idRanges, int start, int end, boolean[] matches) {
+        if (probesEnd + (end - start) * PROBE_LENGTH > probes.length) {
+            runProbes(matches);
+        }
+        LoadedFilter loaded = filter.getLoaded();
+        int planeCount = loaded.planeCount();
+        long planeBytes = loaded.shape().getPlaneBytes();
+        int probe = probesEnd;
+        for (int key = start; key < end; key++) {
+            if (!idRanges.mayContain(idTimes[key])) {
+                continue;
+            }
+            if (planeCount == 0) {
+                matches[key] = true;
+            } else {
+                setProbe(
+                        probe,
+                        key,
+                        filter.computeStartSlot(fingerprints[key]),
+                        loaded.address(),
+                        planeCount,
+                        planeBytes);
+                probe += PROBE_LENGTH;
+            }
+        }
+        probesEnd = probe;
+    }
+
+    private void setProbe(int probe, int key, long startSlot, long groupAddress, int planeCount, long planeBytes) {
+        long[] fields = probes;
+        fields[probe + WORD_ADDRESS] = groupAddress + (startSlot >>> 6) * getGroupWidth(planeCount) * Long.BYTES;
+        fields[probe + START_SLOT] = startSlot;
+        fields[probe + KEY_INDEX] = key;
+        fields[probe + REMAINING_PLANE_COUNT] = planeCount;
+        fields[probe + GROUP_ADDRESS] = groupAddress;
+        fields[probe + PLANE_BYTES] = planeBytes;
+    }
+
+    private void runProbes(boolean[] matches) {
+        while (probesEnd > 0) {
+            prefetchWords();
+            probeGroups(matches);
         }
     }
 
     /** A loop this short keeps many more misses in flight than the one that evaluates the probes. */
-    private void prefetchWords(int openCount) {
+    private void prefetchWords() {
+        long[] fields = probes;
         long sink = 0;
-        for (int i = 0; i < openCount; i++) {
-            int probe = openProbes[i];
-            long address = wordAddresses[probe];
-            sink += RawMemory.getLong(address) + RawMemory.getLong(address + (2L * getWidth(probe) - 1) * Long.BYTES);
+        for (int probe = 0, end = probesEnd; probe < end; probe += PROBE_LENGTH) {
+            long address = fields[probe + WORD_ADDRESS];
+            long lastWordIndex = 2L * getGroupWidth((int) fields[probe + REMAINING_PLANE_COUNT]) - 1;
+            sink += RawMemory.getLong(address) + RawMemory.getLong(address + lastWordIndex * Long.BYTES);
         }
         prefetchSink = sink;
     }
 
-    /** Keeps the probes whose group has not proved the key absent, and returns their number. */
-    private int probeGroups(int openCount) {
-        int passedCount = 0;
-        for (int i = 0; i < openCount; i++) {
-            int probe = openProbes[i];
-            openProbes[passedCount] = probe;
-            passedCount += 1
-                    - LoadedFilter.probeGroup(
-                            wordAddresses[probe], getWidth(probe), startSlots[probe], coefficients[keyIndexes[probe]]);
-        }
-        return passedCount;
-    }
-
-    /** Moves each probe to its next group or records its match, and returns the number of probes that remain. */
-    private int advanceProbes(int passedCount, boolean[] matches) {
-        int openCount = 0;
-        for (int i = 0; i < passedCount; i++) {
-            int probe = openProbes[i];
-            remainingPlaneCounts[probe] -= FilterShape.GROUP_PLANE_COUNT;
-            if (remainingPlaneCounts[probe] <= 0) {
-                matches[keyIndexes[probe]] = true;
+    /** A probe whose group does not prove its key absent moves to the next group, or is a match after the last. */
+    private void probeGroups(boolean[] matches) {
+        long[] fields = probes;
+        int nextEnd = 0;
+        for (int probe = 0, end = probesEnd; probe < end; probe += PROBE_LENGTH) {
+            int key = (int) fields[probe + KEY_INDEX];
+            int planeCount = (int) fields[probe + REMAINING_PLANE_COUNT];
+            long startSlot = fields[probe + START_SLOT];
+            if (LoadedFilter.provesAbsence(
+                    fields[probe + WORD_ADDRESS], getGroupWidth(planeCount), startSlot, coefficients[key])) {
+                continue;
+            }
+            if (planeCount <= FilterShape.GROUP_PLANE_COUNT) {
+                matches[key] = true;
             } else {
-                groupAddresses[probe] += planeBytes[probe] * FilterShape.GROUP_PLANE_COUNT;
-                wordAddresses[probe] = groupAddresses[probe] + (startSlots[probe] >>> 6) * getWidth(probe) * Long.BYTES;
-                openProbes[openCount++] = probe;
+                long planeBytes = fields[probe + PLANE_BYTES];
+                long groupAddress = fields[probe + GROUP_ADDRESS] + planeBytes * FilterShape.GROUP_PLANE_COUNT;
+                setProbe(nextEnd, key, startSlot, groupAddress, planeCount - FilterShape.GROUP_PLANE_COUNT, planeBytes);
+                nextEnd += PROBE_LENGTH;
             }
         }
-        return openCount;
+        probesEnd = nextEnd;
     }
 
-    private int getWidth(int probe) {
-        return Math.min(FilterShape.GROUP_PLANE_COUNT, remainingPlaneCounts[probe]);
+    private static int getGroupWidth(int remainingPlaneCount) {
+        return Math.min(FilterShape.GROUP_PLANE_COUNT, remainingPlaneCount);
     }
 }

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -18,16 +19,27 @@ final class IndexView {
     private final Collection<OpenSlice> slices;
     private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-    record OpenRun(Run run, OpenSlice[] slices, long[] startFingerprints) {
-        /** Returns the only slice that can have {@code fingerprint}. */
+    /** Divides all fingerprints into ranges. A range in which the run has no entries has no slice. */
+    record OpenRun(
+            Run run, long[] startFingerprints, @Nullable OpenSlice[] slices) {
+        static OpenRun create(Run run, Map<Long, OpenSlice> slicesBySalt) {
+            Map<Long, @Nullable OpenSlice> slicesByStart = new TreeMap<>();
+            slicesByStart.put(0L, null);
+            for (Slice slice : run.slices()) {
+                slicesByStart.put(
+                        Math.max(slice.startFingerprint(), run.startFingerprint()), slicesBySalt.get(slice.salt()));
+                slicesByStart.put(slice.endFingerprint(), null);
+            }
+            slicesByStart.remove(Fingerprinter.END);
+            return new OpenRun(
+                    run,
+                    slicesByStart.keySet().stream().mapToLong(Long::longValue).toArray(),
+                    slicesByStart.values().toArray(new OpenSlice[0]));
+        }
+
         @Nullable
         OpenSlice findSlice(long fingerprint) {
-            OpenSlice slice = slices[AddressTable.findFloorIndex(startFingerprints, fingerprint)];
-            return fingerprint >= run.startFingerprint()
-                            && fingerprint >= slice.slice.startFingerprint()
-                            && fingerprint < slice.slice.endFingerprint()
-                    ? slice
-                    : null;
+            return slices[AddressTable.findFloorIndex(startFingerprints, fingerprint)];
         }
     }
 
@@ -37,13 +49,7 @@ final class IndexView {
         Map<Long, OpenSlice> slicesBySalt = registry.acquireSlices(state);
         slices = slicesBySalt.values();
         runs = state.runs().reversed().stream()
-                .filter(run -> !run.slices().isEmpty())
-                .map(run -> new OpenRun(
-                        run,
-                        run.slices().stream()
-                                .map(slice -> slicesBySalt.get(slice.salt()))
-                                .toArray(OpenSlice[]::new),
-                        run.slices().stream().mapToLong(Slice::startFingerprint).toArray()))
+                .map(run -> OpenRun.create(run, slicesBySalt))
                 .toArray(OpenRun[]::new);
     }
 

@@ -10,14 +10,15 @@ import java.lang.foreign.MemorySegment;
  * The first {@code planeCount} planes of a filter, off the heap. The words of each group of planes are interleaved, so a
  * probe of a group reads 64 consecutive bytes, and only one in 16 goes on to the next group.
  */
-record LoadedFilter(FilterShape shape, int planeCount, MemorySegment memory) {
+record LoadedFilter(FilterShape shape, int planeCount, long address) {
     private static final int GROUP_PLANE_COUNT = FilterShape.GROUP_PLANE_COUNT;
 
     /** The planes are filled by {@link #readPlanes} and {@link #copyPlanes}. */
     static LoadedFilter allocate(FilterShape shape, int planeCount) {
-        MemorySegment memory =
-                planeCount == 0 ? MemorySegment.NULL : NativeMemory.allocateZeroed(computeBytes(shape, planeCount));
-        return new LoadedFilter(shape, planeCount, memory);
+        long address = planeCount == 0
+                ? 0
+                : NativeMemory.allocateZeroed(computeBytes(shape, planeCount)).address();
+        return new LoadedFilter(shape, planeCount, address);
     }
 
     /** A complete filter is rounded up to huge pages if that at most doubles it, which saves its probes a TLB miss. */
@@ -28,27 +29,20 @@ record LoadedFilter(FilterShape shape, int planeCount, MemorySegment memory) {
                 : byteCount;
     }
 
-    /** Returns 1 if a plane of the group of {@code width} planes at {@code address} proves a key absent, or else 0. */
-    static int probeGroup(long address, int width, long startSlot, long coefficients) {
+    /** Probes the group of {@code width} planes whose words for {@code startSlot} are at {@code address}. */
+    static boolean provesAbsence(long address, int width, long startSlot, long coefficients) {
         long lowMask = coefficients << startSlot;
         long highMask = coefficients >>> 1 >>> ~startSlot;
-        if (width == GROUP_PLANE_COUNT) {
-            return (countBits(address, GROUP_PLANE_COUNT, lowMask, highMask)
-                            | countBits(address + Long.BYTES, GROUP_PLANE_COUNT, lowMask, highMask)
-                            | countBits(address + 2 * Long.BYTES, GROUP_PLANE_COUNT, lowMask, highMask)
-                            | countBits(address + 3 * Long.BYTES, GROUP_PLANE_COUNT, lowMask, highMask))
-                    & 1;
-        }
-        int bitCounts = 0;
-        for (long plane = 0; plane < width; plane++) {
-            bitCounts |= countBits(address + plane * Long.BYTES, width, lowMask, highMask);
-        }
-        return bitCounts & 1;
+        // A constant width lets the compiler unroll the usual case.
+        return (width == GROUP_PLANE_COUNT
+                        ? combineParities(address, GROUP_PLANE_COUNT, lowMask, highMask)
+                        : combineParities(address, width, lowMask, highMask))
+                != 0;
     }
 
     boolean mayContain(long startSlot, long coefficients) {
         for (int plane = 0; plane < planeCount; plane += GROUP_PLANE_COUNT) {
-            if (probeGroup(getAddress(plane, startSlot >>> 6), getGroupWidth(plane), startSlot, coefficients) != 0) {
+            if (provesAbsence(getAddress(plane, startSlot >>> 6), getGroupWidth(plane), startSlot, coefficients)) {
                 return false;
             }
         }
@@ -61,7 +55,7 @@ record LoadedFilter(FilterShape shape, int planeCount, MemorySegment memory) {
     }
 
     long getAddress(int plane, long wordIndex) {
-        return memory.address()
+        return address
                 + (plane & -GROUP_PLANE_COUNT) * shape.getPlaneBytes()
                 + (wordIndex * getGroupWidth(plane) + (plane & (GROUP_PLANE_COUNT - 1))) * Long.BYTES;
     }
@@ -73,15 +67,15 @@ record LoadedFilter(FilterShape shape, int planeCount, MemorySegment memory) {
             long shardWord = shard * shape.planeCount() * wordCount;
             long endPageIndex = Math.ceilDiv(shardWord + (long) planeCount * wordCount, FilterShape.PAGE_WORD_COUNT);
             for (int plane = firstPlane; plane < planeCount; plane++) {
-                long address = getAddress(plane, shard * wordCount);
+                long targetAddress = getAddress(plane, shard * wordCount);
                 long strideBytes = (long) getGroupWidth(plane) * Long.BYTES;
                 long word = shardWord + (long) plane * wordCount;
                 for (long endWord = word + wordCount; word < endWord; ) {
                     byte[] page = input.readPage(word / FilterShape.PAGE_WORD_COUNT, endPageIndex);
                     int start = (int) (word % FilterShape.PAGE_WORD_COUNT);
                     int end = (int) Math.min(FilterShape.PAGE_WORD_COUNT, start + endWord - word);
-                    for (int i = start; i < end; i++, address += strideBytes) {
-                        RawMemory.putLong(address, LittleEndian.getLong(page, i * Long.BYTES));
+                    for (int i = start; i < end; i++, targetAddress += strideBytes) {
+                        RawMemory.putLong(targetAddress, LittleEndian.getLong(page, i * Long.BYTES));
                     }
                     word += end - start;
                 }
@@ -94,26 +88,35 @@ record LoadedFilter(FilterShape shape, int planeCount, MemorySegment memory) {
         int wordCount = shape.shardWordCount();
         for (long shard = 0; shard < shape.shardCount(); shard++) {
             for (int plane = 0; plane < Math.min(planeCount, source.planeCount); plane++) {
-                long address = getAddress(plane, shard * wordCount);
+                long targetAddress = getAddress(plane, shard * wordCount);
                 long sourceAddress = source.getAddress(plane, shard * wordCount);
                 long strideBytes = (long) getGroupWidth(plane) * Long.BYTES;
                 long sourceStrideBytes = (long) source.getGroupWidth(plane) * Long.BYTES;
                 for (int i = 0; i < wordCount; i++) {
                     RawMemory.putLong(
-                            address + i * strideBytes, RawMemory.getLong(sourceAddress + i * sourceStrideBytes));
+                            targetAddress + i * strideBytes, RawMemory.getLong(sourceAddress + i * sourceStrideBytes));
                 }
             }
         }
     }
 
+    long getByteCount() {
+        return computeBytes(shape, planeCount);
+    }
+
     void freeMemory() {
         if (planeCount > 0) {
-            NativeMemory.free(memory);
+            NativeMemory.free(MemorySegment.ofAddress(address).reinterpret(getByteCount()));
         }
     }
 
-    private static int countBits(long address, int width, long lowMask, long highMask) {
-        long highWord = RawMemory.getLong(address + (long) width * Long.BYTES);
-        return Long.bitCount((RawMemory.getLong(address) & lowMask) ^ (highWord & highMask));
+    private static int combineParities(long address, int width, long lowMask, long highMask) {
+        int bitCounts = 0;
+        for (int plane = 0; plane < width; plane++) {
+            long lowWord = RawMemory.getLong(address + (long) plane * Long.BYTES);
+            long highWord = RawMemory.getLong(address + (long) (width + plane) * Long.BYTES);
+            bitCounts |= Long.bitCount((lowWord & lowMask) ^ (highWord & highMask));
+        }
+        return bitCounts & 1;
     }
 }

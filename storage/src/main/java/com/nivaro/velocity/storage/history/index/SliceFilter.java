@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
 final class SliceFilter {
     private final Slice slice;
     private final PageFile file;
+    private final FilterShape shape;
+    private final long startFingerprint;
     private final long scale;
     private final WriterReaderPhaser phaser;
     private volatile LoadedFilter loaded;
@@ -24,8 +26,10 @@ final class SliceFilter {
         this.slice = slice;
         this.phaser = phaser;
         file = slice.getMainFile(directory);
+        shape = slice.filterShape();
+        startFingerprint = slice.startFingerprint();
         scale = Slice.computeScale(slice.startFingerprint(), slice.endFingerprint());
-        loaded = LoadedFilter.allocate(slice.filterShape(), 0);
+        loaded = LoadedFilter.allocate(shape, 0);
     }
 
     Slice getSlice() {
@@ -43,7 +47,7 @@ final class SliceFilter {
     }
 
     long computeStartSlot(long fingerprint) {
-        return slice.filterShape().computeStartSlot((fingerprint - slice.startFingerprint()) * scale);
+        return shape.computeStartSlot((fingerprint - startFingerprint) * scale);
     }
 
     boolean mayContain(long fingerprint) {
@@ -58,7 +62,7 @@ final class SliceFilter {
     /** Reads only the planes that are not in memory. One thread at a time may call this. */
     void loadPlanes(int planeCount, Pacer pacer) throws IOException {
         int loadedCount = loaded.planeCount();
-        LoadedFilter next = LoadedFilter.allocate(slice.filterShape(), planeCount);
+        LoadedFilter next = LoadedFilter.allocate(shape, planeCount);
         try {
             if (planeCount > loadedCount) {
                 try (var input = new PageInput(file, pacer)) {
@@ -77,7 +81,7 @@ final class SliceFilter {
 
     /** Frees the planes for good. Later queries find every key possible. */
     synchronized void retire() {
-        replacePlanes(LoadedFilter.allocate(slice.filterShape(), 0)).freeMemory();
+        replacePlanes(LoadedFilter.allocate(shape, 0)).freeMemory();
         isRetired = true;
     }
 
