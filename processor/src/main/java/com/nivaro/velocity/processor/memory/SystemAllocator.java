@@ -15,6 +15,9 @@ final class SystemAllocator {
     private static final int MAP_PRIVATE_ANONYMOUS = 0x22;
     private static final long MAP_FAILED = -1;
     private static final int CACHE_LINE_BYTES = 64;
+    /** The part of a block after its last whole huge page gets base pages, so that it takes no more than its size. */
+    private static final long MAX_BASE_PAGE_BYTES = 64 << 10;
+
     private static final long HUGE_PAGE_BYTES = NativeMemory.HUGE_PAGE_BYTES;
 
     private static final MethodHandle ALIGNED_ALLOC =
@@ -36,7 +39,7 @@ final class SystemAllocator {
         long address;
         try {
             address = isMapped(byteCount)
-                    ? mapHugePages(roundUp(byteCount, alignment))
+                    ? mapHugePages(roundUp(byteCount, MAX_BASE_PAGE_BYTES))
                     : (long) ALIGNED_ALLOC.invokeExact(alignment, roundUp(byteCount, alignment));
         } catch (Throwable cause) {
             throw new IllegalStateException("allocation failed for byteCount=" + byteCount, cause);
@@ -50,7 +53,7 @@ final class SystemAllocator {
     static void freeBlock(long address, long byteCount) {
         try {
             if (isMapped(byteCount)) {
-                MUNMAP.invokeExact(address, roundUp(byteCount, HUGE_PAGE_BYTES));
+                MUNMAP.invokeExact(address, roundUp(byteCount, MAX_BASE_PAGE_BYTES));
             } else {
                 FREE.invokeExact(address);
             }
