@@ -18,6 +18,9 @@ final class AddressTable {
     /** The bits of an address above these name its segment. */
     static final int SEGMENT_SHIFT = 18;
 
+    /** Keeps sums of counts far from overflow. */
+    private static final long MAX_EXTENT_ENTRY_COUNT = 1L << 40;
+
     private final List<Extent> extents;
     private final long[] firstAddresses;
     private final long[] firstOrdinals;
@@ -46,8 +49,10 @@ final class AddressTable {
         for (int i = 0; i < extents.size(); i++) {
             Extent extent = extents.get(i);
             if (extent.getSegmentId() <= previousSegmentId
-                    || extent.lastAddress >>> SEGMENT_SHIFT != extent.getSegmentId()) {
-                throw new MalformedDataException("%s is out of order or spans segments".formatted(extent));
+                    || extent.lastAddress >>> SEGMENT_SHIFT != extent.getSegmentId()
+                    || extent.entryCount < 1
+                    || extent.entryCount > MAX_EXTENT_ENTRY_COUNT) {
+                throw new MalformedDataException("%s is invalid or out of order".formatted(extent));
             }
             previousSegmentId = extent.getSegmentId();
             firstOrdinals[i] = ordinal;

@@ -16,6 +16,7 @@ import java.util.SplittableRandom;
 public final class IndexBenchmark {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final int KEY_BYTES = 27;
+    private static final int CHECKPOINT_RECORD_COUNT = 600_000;
     private static final int QUERY_KEY_COUNT = 1 << 16;
 
     private final IndexFixture fixture;
@@ -38,6 +39,7 @@ public final class IndexBenchmark {
             benchmark.growIndex(runCount, runRecordCount);
             if (arguments.length > 4) {
                 benchmark.reportReads(recordCount);
+                benchmark.reportReads(recordCount + benchmark.addBaseRun(recordCount));
             }
         } finally {
             Directories.deleteRecursively(directory);
@@ -121,6 +123,24 @@ public final class IndexBenchmark {
         }
     }
 
+    /** Merges all runs, and adds half the records that start the next such merge. Returns their number. */
+    private long addBaseRun(long recordCount) throws IOException {
+        fixture.cache.setBudgetBytes(0);
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        int stepCount = fixture.mergeAll(false);
+        System.out.printf(
+                Locale.ROOT,
+                "base merge: %s steps, %.1f ns per record%n",
+                stepCount,
+                (double) (THREADS.getCurrentThreadCpuTime() - startNanos) / recordCount);
+        long addedCount = 0;
+        for (; addedCount < recordCount / 16; addedCount += CHECKPOINT_RECORD_COUNT) {
+            fixture.addRun(recordCount + addedCount, CHECKPOINT_RECORD_COUNT);
+            fixture.mergeAll(false);
+        }
+        return addedCount;
+    }
+
     private void reportReads(long recordCount) throws IOException {
         for (double bits : new double[] {0, 0.5, 1, 2, 3.2, 4.3, 6.6, 9, 10, 16}) {
             fixture.cache.setBudgetBytes((long) (recordCount * bits / Byte.SIZE));
@@ -132,7 +152,7 @@ public final class IndexBenchmark {
                     bits,
                     (double) fixture.cache.getLoadedBytes() * Byte.SIZE / recordCount,
                     (System.nanoTime() - startNanos) / 1e9,
-                    fixture.measureAbsentReads((int) (4000 * Math.pow(1.5, bits))),
+                    fixture.measureAbsentReads((int) (10_000 * Math.pow(1.4, bits))),
                     fixture.index.getState().countRuns());
         }
     }
