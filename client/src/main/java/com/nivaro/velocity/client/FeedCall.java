@@ -12,7 +12,9 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -23,7 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one page of a stream's outcome feed from all partitions. */
 record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, ReadOptions options) {
-    private record PartitionPage(int partition, List<DecisionResult> outcomes, List<Timeline> timelines) {}
+    /** {@code expiredCounts} has the number of expired outcomes from the cursor to each outcome, and to the page's end. */
+    private record PartitionPage(
+            int partition, List<DecisionResult> outcomes, List<Timeline> timelines, long[] expiredCounts) {
+        PartitionPage addExpiredCount(long count) {
+            return new PartitionPage(
+                    partition,
+                    outcomes,
+                    timelines,
+                    Arrays.stream(expiredCounts).map(own -> own + count).toArray());
+        }
+    }
 
     static CompletableFuture<OutcomePage> readOutcomes(
             Call call, String streamName, @Nullable String cursorText, int limit, ReadOptions options) {
@@ -42,7 +54,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         return FutureResults.whenAllDone(reads, () -> feed.createPage(reads));
     }
 
-    /** Nodes of 0.1.0 refuse the flag for timelines, so it is sent only once a second timeline is known to exist. */
+    /** Nodes of 0.1.0 refuse the flag for timelines and expiry, so it is sent only once it is known to be needed. */
     private CompletableFuture<PartitionPage> readFromCursor(int partition) {
         long skipCount = cursor.getExpectedCount(partition);
         return readPartition(partition, skipCount, cursor.countsByTimeline().size() > 1)
@@ -55,9 +67,34 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
 
     /** Reads again if the timelines in the answer show that {@code skipCount} was not the cursor's position. */
     private CompletableFuture<PartitionPage> readPartition(int partition, long skipCount, boolean resolvesTimelines) {
+        return requestPage(partition, skipCount, resolvesTimelines, false).thenCompose(page -> {
+            long consumedCount = cursor.getConsumedCount(partition, page.timelines);
+            return consumedCount == skipCount
+                    ? skipExpiredOutcomes(page, skipCount, 0)
+                    : readPartition(partition, consumedCount, resolvesTimelines || page.timelines.size() > 1);
+        });
+    }
+
+    /** An empty page means the end of the feed, so this reads on while a page has only expired outcomes. */
+    private CompletableFuture<PartitionPage> skipExpiredOutcomes(
+            PartitionPage page, long skipCount, long earlierExpiredCount) {
+        if (!page.outcomes.isEmpty() || page.expiredCounts[0] == 0) {
+            return CompletableFuture.completedFuture(page.addExpiredCount(earlierExpiredCount));
+        }
+        long expiredCount = earlierExpiredCount + page.expiredCounts[0];
+        return requestPage(page.partition, skipCount + expiredCount, true, true)
+                .thenCompose(next -> next.timelines.equals(page.timelines)
+                        ? skipExpiredOutcomes(next, skipCount, expiredCount)
+                        : readPartition(page.partition, skipCount, true));
+    }
+
+    private CompletableFuture<PartitionPage> requestPage(
+            int partition, long skipCount, boolean resolvesTimelines, boolean skipsExpired) {
         // Twice the even share fills most pages without fetching many outcomes that do not fit.
-        int partitionLimit =
-                Math.min(Math.min(limit, Limits.MAX_OUTCOME_FEED_COUNT), Math.max(32, 2 * limit / getPartitionCount()));
+        int partitionLimit = skipsExpired
+                ? Limits.MAX_OUTCOME_FEED_COUNT
+                : Math.min(
+                        Math.min(limit, Limits.MAX_OUTCOME_FEED_COUNT), Math.max(32, 2 * limit / getPartitionCount()));
         ByteWriter query = new ByteWriter()
                 .writeVarLong(stream.getId())
                 .writeVarLong(skipCount)
@@ -65,13 +102,7 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         if (resolvesTimelines) {
             query.writeBoolean(true);
         }
-        return call.submitRead(FrameType.READ_OUTCOME_FEED, partition, false, query, options, this::decodePage)
-                .thenCompose(page -> {
-                    long consumedCount = cursor.getConsumedCount(partition, page.timelines);
-                    return consumedCount == skipCount
-                            ? CompletableFuture.completedFuture(page)
-                            : readPartition(partition, consumedCount, page.timelines.size() > 1);
-                });
+        return call.submitRead(FrameType.READ_OUTCOME_FEED, partition, false, query, options, this::decodePage);
     }
 
     private PartitionPage decodePage(ByteReader answer, int partition, int nodeId) {
@@ -79,10 +110,13 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
         List<DecisionResult> outcomes = answer.readList(
                 element -> DecisionCalls.readOwnOutcome(call.cluster(), stream, true, element, partition));
         UUID clusterId = call.cluster().getClusterId();
-        return new PartitionPage(
-                partition,
-                outcomes,
-                answer.hasRemaining() ? Timeline.readList(answer, clusterId) : List.of(new Timeline(clusterId, 0)));
+        List<Timeline> timelines =
+                answer.hasRemaining() ? Timeline.readList(answer, clusterId) : List.of(new Timeline(clusterId, 0));
+        long[] expiredCounts = new long[outcomes.size() + 1];
+        if (answer.hasRemaining()) {
+            Arrays.setAll(expiredCounts, index -> answer.readCounter());
+        }
+        return new PartitionPage(partition, outcomes, timelines, expiredCounts);
     }
 
     /** Takes the oldest outcomes first. A partition that failed is skipped, unless the page would seem to be the end. */
@@ -104,7 +138,12 @@ record FeedCall(Call call, StreamCodec stream, OutcomeCursor cursor, int limit, 
                 pages.stream().collect(Collectors.toMap(PartitionPage::partition, PartitionPage::timelines));
         cursor.requireCommonTimeline(call.cluster().getClusterId(), timelinesByPartition.values());
         Map<Integer, Long> addedCounts = outcomes.stream()
-                .collect(Collectors.groupingBy(outcome -> outcome.position().partition(), Collectors.counting()));
+                .collect(Collectors.groupingBy(
+                        outcome -> outcome.position().partition(), HashMap::new, Collectors.counting()));
+        for (PartitionPage page : pages) {
+            long takenCount = addedCounts.getOrDefault(page.partition, 0L);
+            addedCounts.put(page.partition, takenCount + page.expiredCounts[(int) takenCount]);
+        }
         return new OutcomePage(
                 outcomes, cursor.advance(addedCounts, timelinesByPartition).toString());
     }

@@ -6,6 +6,7 @@ import com.nivaro.velocity.client.ResponseTarget;
 import com.nivaro.velocity.client.TokenTarget;
 import com.nivaro.velocity.client.UnroutedRequestTarget;
 import com.nivaro.velocity.processor.CheckpointMetadataTarget;
+import com.nivaro.velocity.processor.FeedRecordTarget;
 import com.nivaro.velocity.processor.SchemaChangeTarget;
 import com.nivaro.velocity.processor.WindowChunkTarget;
 import com.nivaro.velocity.processor.schema.CompiledSchemaTarget;
@@ -33,6 +34,7 @@ public final class FuzzTargets {
             "CheckpointTransfer",
             "ClientRequest",
             "CompiledSchema",
+            "FeedRecord",
             "Hello",
             "Manifest",
             "Metadata",
@@ -79,6 +81,7 @@ public final class FuzzTargets {
             case "CheckpointTransfer" -> new CheckpointTransferTarget(directory);
             case "ClientRequest" -> new ClientRequestTarget();
             case "CompiledSchema" -> new CompiledSchemaTarget();
+            case "FeedRecord" -> new FeedRecordTarget();
             case "Hello" -> new HelloTarget(directory);
             case "Manifest" -> new ManifestTarget(directory);
             case "Metadata" -> new MetadataTarget();

@@ -50,7 +50,7 @@ class AppendFormatTest {
                 assertThat(released.applyAsOwner(entry).getFirst().answer())
                         .isEqualTo(current.executeWrite(FrameType.APPEND, request, NOW)
                                 .getArray());
-                assertThat(findEvent(released, request).logTime()).isEqualTo(EventRecord.NO_LOG_TIME);
+                assertThat(findEvent(released, request).logTime()).isEqualTo(NOW);
             }
         }
     }

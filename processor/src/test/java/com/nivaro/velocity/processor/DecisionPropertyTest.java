@@ -209,11 +209,13 @@ class DecisionPropertyTest {
                 ByteReader state = replica.executeRead(FrameType.READ_STATE, REQUESTS.encodeStateRead(card), now);
                 assertThat(Answers.readFields(state, STREAM.stateFields())).isEqualTo(model.getState(card));
             }
-            List<String> reasons = model.getFeedReasons();
-            int skipCount = Math.max(0, reasons.size() - 100);
-            assertThat(replica.executeRead(FrameType.READ_OUTCOME_FEED, REQUESTS.encodeFeedRead(skipCount, 101), now)
+            int skipCount = Math.max(0, model.getFeedLength() - 100);
+            ByteWriter feedRead = new ByteWriter()
+                    .writeBytes(REQUESTS.encodeFeedRead(skipCount, 101))
+                    .writeBoolean(true);
+            assertThat(replica.executeRead(FrameType.READ_OUTCOME_FEED, feedRead.toByteArray(), now)
                             .readList(page -> Answers.readOutcome(page, STREAM).reason()))
-                    .isEqualTo(reasons.subList(skipCount, reasons.size()));
+                    .isEqualTo(model.listFeedReasons(skipCount, now));
         }
     }
 

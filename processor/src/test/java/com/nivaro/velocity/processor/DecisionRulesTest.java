@@ -5,11 +5,10 @@ import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.decision.DecisionEvaluator;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.DecisionBody;
-import com.nivaro.velocity.processor.format.EventRecord;
-import com.nivaro.velocity.processor.format.KeyStateRecord;
+import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -153,17 +152,17 @@ class DecisionRulesTest {
     void approvesWithoutAllocating() {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         DecisionBody body = DecisionBody.decode(requests.encodeDecision("listed", "", "4000", "e1", Map.of()));
-        ByteWriter record = new ByteWriter();
-        EventRecord.writeHeader(true, MIDNIGHT, 1, 1, MIDNIGHT, record);
-        EventRecord event = EventRecord.decode(record.toByteArray());
-        DecisionEvaluator evaluator = new DecisionEvaluator(requests.getStream());
+        StreamDefinition stream = requests.getStream();
         try (PartitionComponents components = PartitionComponents.createEmpty(SCHEMA, 0, 1, 1)) {
-            KeyWindows primary = components.windows().getWindows(0, 0);
+            DecisionEvaluator evaluator = new DecisionEvaluator(
+                    stream,
+                    components.windows().getWindows(0, 0).getResults(),
+                    new FieldValues(stream.fields()),
+                    new FieldValues(stream.stateFields()));
             long lowestBytes = Long.MAX_VALUE;
             for (int round = 0; round < 10; round++) {
                 long startBytes = threads.getCurrentThreadAllocatedBytes();
-                DecisionEvaluator.Verdict verdict =
-                        evaluator.evaluateDecision(body, event, KeyStateRecord.EMPTY, primary, MIDNIGHT, false);
+                DecisionEvaluator.Verdict verdict = evaluator.evaluateDecision(body, MIDNIGHT, MIDNIGHT, false);
                 lowestBytes = Math.min(lowestBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
                 assertThat(verdict.isApproved()).isTrue();
             }

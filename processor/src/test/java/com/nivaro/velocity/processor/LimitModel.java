@@ -72,6 +72,8 @@ final class LimitModel {
             long amount) {}
 
     /** What the answer to a write must contain; {@code error} is null unless it is refused. */
+    private record FeedEntry(String reason, long expiryTime) {}
+
     record Expectation(
             @Nullable ErrorCode error,
             boolean isRepeated,
@@ -101,7 +103,7 @@ final class LimitModel {
     private final Map<String, Long> limits = new HashMap<>();
     private final Map<String, Request> requestsByKey = new HashMap<>();
     private final Map<String, Outcome> outcomesByKey = new HashMap<>();
-    private final List<String> feedReasons = new ArrayList<>();
+    private final List<FeedEntry> feed = new ArrayList<>();
 
     Expectation applyCharge(Charge charge, long now) {
         StoredCharge original = findCharge(charge.card(), charge.id(), now);
@@ -122,11 +124,13 @@ final class LimitModel {
         String card = charge.card();
         if (charge.decision().equals("authorize")) {
             stored.isDeclined = computeTotals(card, now).get(1) + charge.amount() > getLimit(card);
-            stored.outcome = addOutcome(stored.isDeclined ? "over_limit" : "", card, stored);
+            stored.outcome =
+                    addOutcome(stored.isDeclined ? "over_limit" : "", card, stored, charge.time() + RETENTION_MILLIS);
         } else if (charge.decision().equals("debit")) {
             stored.isRejected = charge.amount() > getBalance(card);
             balances.put(card, getBalance(card) - (stored.isRejected ? 0 : charge.amount()));
-            stored.outcome = addOutcome(stored.isRejected ? "update_out_of_range" : "", card, stored);
+            stored.outcome = addOutcome(
+                    stored.isRejected ? "update_out_of_range" : "", card, stored, charge.time() + RETENTION_MILLIS);
         }
         charges.add(stored);
         return new Expectation(null, false, stored.outcome);
@@ -141,7 +145,7 @@ final class LimitModel {
             String eventId = request.eventId();
             StoredCharge stored = eventId == null ? null : findCharge(request.card(), eventId, now);
             String reason = eventId == null ? configureCard(request, now) : correctCharge(request, stored);
-            outcomesByKey.put(request.idempotencyKey(), addOutcome(reason, request.card(), stored));
+            outcomesByKey.put(request.idempotencyKey(), addOutcome(reason, request.card(), stored, Long.MAX_VALUE));
         }
         return new Expectation(null, original != null, outcomesByKey.get(request.idempotencyKey()));
     }
@@ -166,8 +170,16 @@ final class LimitModel {
         return Map.of("balance", getBalance(card), "limit", getLimit(card));
     }
 
-    List<String> getFeedReasons() {
-        return feedReasons;
+    int getFeedLength() {
+        return feed.size();
+    }
+
+    List<String> listFeedReasons(int skipCount, long now) {
+        return feed.stream()
+                .skip(skipCount)
+                .filter(entry -> entry.expiryTime > now)
+                .map(FeedEntry::reason)
+                .toList();
     }
 
     /** After a conflict, an id is free only for a later time. */
@@ -205,8 +217,8 @@ final class LimitModel {
         return "";
     }
 
-    private Outcome addOutcome(String reason, String card, @Nullable StoredCharge stored) {
-        feedReasons.add(reason);
+    private Outcome addOutcome(String reason, String card, @Nullable StoredCharge stored, long expiryTime) {
+        feed.add(new FeedEntry(reason, expiryTime));
         return new Outcome(reason, stored == null ? Map.of() : stored.getFields(), getState(card));
     }
 

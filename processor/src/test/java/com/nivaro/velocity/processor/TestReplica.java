@@ -82,8 +82,13 @@ public final class TestReplica implements AutoCloseable {
 
     public ByteReader executeRead(FrameType type, byte[] body, long asOf) {
         PreparedRead read = state.prepareRead(type, new ByteReader(body));
+        byte[][] stored = findRecords(read.getRecordKeys());
+        VelocityException refusal = read.findRefusal(stored, asOf);
+        if (refusal != null) {
+            throw refusal;
+        }
         ByteWriter answer = new ByteWriter();
-        read.writeAnswer(findRecords(read.getRecordKeys()), asOf, answer);
+        read.writeAnswer(stored, asOf, answer);
         return new ByteReader(answer.toByteArray());
     }
 

@@ -101,6 +101,14 @@ public final class AggregateResults {
         }
     }
 
+    /** Loads one aggregate of a key. The values of the others become undefined. */
+    public void loadAggregate(int index, byte[] array, int keyOffset, int keyLength, long asOf) {
+        columns.loadResult(columnByAggregate[index], array, keyOffset, keyLength, asOf);
+        if (lastColumnByAggregate[index] != columnByAggregate[index]) {
+            columns.loadResult(lastColumnByAggregate[index], array, keyOffset, keyLength, asOf);
+        }
+    }
+
     public TimeWindow getWindow(int index) {
         return getAggregate(index).window();
     }

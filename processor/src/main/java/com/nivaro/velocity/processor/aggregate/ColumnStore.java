@@ -264,6 +264,19 @@ public final class ColumnStore implements AutoCloseable {
         loadTableResults(asOf);
     }
 
+    /** Like {@link #loadResults} for one column. The results of the others become undefined. */
+    void loadResult(int column, byte[] array, int keyOffset, int keyLength, long asOf) {
+        long hash = store.hashKey(array, keyOffset, keyLength);
+        resultTime = asOf;
+        if (column < replayedCount) {
+            store.read(hash, array, keyOffset, keyLength, asOf, results);
+        } else {
+            store.requireOpen();
+            tableKey.wrap(hash, array, keyOffset, keyLength);
+            tables[column - replayedCount].table.loadResult(tableKey, asOf, results, 2 * slotByColumn[column]);
+        }
+    }
+
     long getLowResult(int column) {
         return results[2 * slotByColumn[column]];
     }

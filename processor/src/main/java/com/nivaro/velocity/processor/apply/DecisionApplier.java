@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.apply;
 
-import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.decision.DecisionEvaluator;
@@ -8,173 +7,229 @@ import com.nivaro.velocity.processor.decision.DecisionEvaluator.Verdict;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.AppendCommand;
+import com.nivaro.velocity.processor.format.CompactOutcome;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
-import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.ApplyProgress;
-import com.nivaro.velocity.processor.state.FirstAnswers;
+import com.nivaro.velocity.processor.state.KeyStateUpdates;
+import com.nivaro.velocity.processor.state.OutcomeFeed;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.RecentRecords;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Applies decisions. The updates, the outcome and its feed record take effect in one command. */
+/**
+ * Applies the decisions of one stream, in one version of the schema. The updates, the outcome and its feed record take
+ * effect in one command.
+ */
 final class DecisionApplier {
-    static final String LATE_EVENT_MESSAGE = "time is before the current window of an aggregate that the decision"
-            + " reads, so the event cannot be checked against its own period";
+    private static final String LATE_EVENT_MESSAGE =
+            "time is before the current window of an aggregate that the decision"
+                    + " reads, so the event cannot be checked against its own period";
 
-    private final Schema schema;
-    private final PartitionComponents components;
+    private final int streamId;
     private final ApplyProgress progress;
     private final RecentRecords records;
-    private final EventApplier[] eventsByStream;
+    private final KeyStateUpdates updates;
+    private final OutcomeFeed feed;
+    private final PartitionWindows windows;
+    private final EventApplier events;
+    private final DecisionEvaluator evaluator;
+    private final FieldValues event;
+    private final FieldValues updatedEvent;
+    private final FieldValues state;
     private final AppendCommand append = new AppendCommand();
-    private final FirstAnswers firstAnswers;
-    private final DecisionEvaluator[] evaluatorByStream;
-    private final WindowOperation primaryKey = new WindowOperation();
+    private final WindowOperation legacyKey = new WindowOperation();
+    private final ByteReader reader = new ByteReader();
+    private final ByteWriter outcome = new ByteWriter();
+    private final ByteWriter scratch = new ByteWriter();
 
-    DecisionApplier(Schema schema, PartitionComponents components, EventApplier[] eventsByStream) {
-        this.schema = schema;
-        this.components = components;
-        this.eventsByStream = eventsByStream;
+    DecisionApplier(StreamDefinition stream, PartitionComponents components, EventApplier events) {
+        this.events = events;
+        streamId = stream.id();
         progress = components.progress();
         records = components.records();
-        firstAnswers = new FirstAnswers(progress, records);
-        evaluatorByStream =
-                schema.getStreams().stream().map(DecisionEvaluator::new).toArray(DecisionEvaluator[]::new);
+        updates = components.stateUpdates();
+        feed = components.feed();
+        windows = components.windows();
+        event = new FieldValues(stream.fields());
+        updatedEvent = new FieldValues(stream.fields());
+        state = new FieldValues(stream.stateFields());
+        evaluator =
+                new DecisionEvaluator(stream, windows.getWindows(streamId, 0).getResults(), event, state);
     }
 
-    /** Applies a {@code CommandType#DECIDE}, and returns the value of the outcome record. */
-    byte[] applyDecision(ByteReader command, boolean isLegacy) {
-        DecisionBody body = DecisionBody.decode(command.readSizedBytes());
-        byte[] state = components.stateUpdates().resolveSnapshot(body.createStateKey(), command);
-        EventRecord event = command.hasRemaining()
-                ? EventRecord.decode(components
-                        .stateUpdates()
-                        .resolveValue(body.createEventKey(), command.readBytes(command.getRemaining())))
-                : null;
-        Verdict verdict;
-        if (event == null && body.hasEvent()) {
-            verdict = Verdict.decline(DecisionDefinition.EVENT_NOT_FOUND);
-        } else if (event != null && event.isRejected()) {
-            verdict = Verdict.decline(DecisionDefinition.EVENT_REJECTED);
-        } else {
-            verdict = evaluateDecision(body, event, state, isLegacy);
+    /** Applies the rest of a {@code CommandType#DECIDE} after {@code body}, and returns the value of the outcome record. */
+    byte[] applyDecision(DecisionBody body, ByteReader command, boolean isLegacy) {
+        loadState(body, command);
+        if (!command.hasRemaining()) {
+            Verdict verdict = body.hasEvent()
+                    ? Verdict.decline(DecisionDefinition.EVENT_NOT_FOUND)
+                    : evaluator.evaluateDecision(body, 0, progress.getLogTime(), isLegacy);
+            return storeOutcome(body, verdict, null, isLegacy);
         }
-        FieldValues values = event == null ? null : loadValues(body, event);
-        EventRecord updatedEvent = verdict.updatedEvent();
-        if (values != null && updatedEvent != null) {
-            FieldValues updatedValues = loadValues(body, updatedEvent);
-            byte[] eventKey = body.createEventKey();
-            records.putRecord(eventKey, updatedEvent.array());
-            if (!isLegacy) {
-                components.stateUpdates().addUpdate(eventKey, progress.getOffset(), updatedEvent.array());
-            }
-            eventsByStream[body.streamId()].getAggregator().correctEvent(eventKey, updatedEvent, values, updatedValues);
-            values = updatedValues;
+        byte[] eventKey = body.createEventKey();
+        EventRecord record =
+                EventRecord.decode(updates.resolveValue(eventKey, command.readBytes(command.getRemaining())));
+        record.loadFields(event);
+        Verdict verdict = record.isRejected()
+                ? Verdict.decline(DecisionDefinition.EVENT_REJECTED)
+                : evaluator.evaluateDecision(body, record.time(), progress.getLogTime(), isLegacy);
+        byte[] mutableFields = verdict.mutableFields();
+        if (mutableFields == null) {
+            return storeOutcome(body, verdict, event, isLegacy);
         }
-        byte[] outcome = recordOutcome(body, body.computeDecisionId(), verdict, values, state, isLegacy);
-        records.putRecord(body.createOutcomeKey(), outcome);
-        return outcome;
+        EventRecord updated = record.withMutableFields(mutableFields);
+        records.putRecord(eventKey, updated.array());
+        if (!isLegacy) {
+            updates.addUpdate(eventKey, progress.getOffset(), updated.array());
+        }
+        events.getAggregator().correctEvent(eventKey, updated, event, updated.loadFields(updatedEvent));
+        return storeOutcome(body, verdict, updatedEvent, isLegacy);
     }
 
-    /**
-     * Applies a {@code CommandType#GUARDED_APPEND}, and returns the value of the outcome record, or null if the event is
-     * too late and has no effect. Unless {@code appendAnswer} is null, it receives the rest of the answer.
-     */
-    byte @Nullable [] applyGuardedAppend(ByteReader command, boolean isLegacy, @Nullable ByteWriter appendAnswer) {
-        DecisionBody body = DecisionBody.decode(command.readSizedBytes());
-        byte[] state = components.stateUpdates().resolveSnapshot(body.createStateKey(), command);
-        int recordKeyOffset = command.getOffset();
+    /** Applies the {@code CommandType#GUARDED_APPEND} from {@code start} to {@code end}; {@code key} is its primary key. */
+    void applyGuardedAppend(byte[] payload, int start, int end, WindowOperation key, @Nullable AnswerSink sink) {
+        int recordKeyEnd = key.keyOffset + key.keyLength;
+        append.readHeader(
+                reader.wrap(payload, recordKeyEnd, end - recordKeyEnd),
+                false,
+                progress.getEntryTime(),
+                progress.getLogTime());
+        scratch.clear();
+        DecisionBody.writeAppendPrefix(
+                new ByteReader(payload, start, recordKeyEnd - start), reader.readVarInt(), scratch);
+        int parametersLength = reader.readVarInt();
+        scratch.writeBytes(payload, reader.skipBytes(parametersLength), parametersLength);
+        DecisionBody body = DecisionBody.decode(scratch.toByteArray());
+        loadState(body, reader);
+        applyGuard(body, start, key, reader, false, sink);
+    }
+
+    /** Applies the rest of a {@code CommandType#LEGACY_GUARDED_APPEND} after {@code body}. */
+    void applyLegacyGuardedAppend(DecisionBody body, ByteReader command, @Nullable AnswerSink sink) {
+        loadState(body, command);
+        int start = command.getOffset();
         RecordKeys.readStreamId(command);
         PackedText.skip(command);
-        PartitionWindows windows = components.windows();
-        windows.decodeKey(windows.getWindowsIndex(body.streamId(), 0), command, primaryKey);
-        EventApplier events = eventsByStream[body.streamId()];
-        append.readHeader(command, isLegacy, progress.getEntryTime(), progress.getLogTime());
-        ByteWriter sentValue = new ByteWriter();
-        events.writeRecordHeader(append, sentValue);
-        EventRecord sentEvent = EventRecord.decode(sentValue
-                .writeBytes(command.getArray(), command.getOffset(), command.getRemaining())
-                .toByteArray());
-        Verdict verdict = evaluateDecision(body, sentEvent, state, isLegacy);
-        if (evaluatorByStream[body.streamId()].isEventTooLate()) {
-            return null;
-        }
-        EventRecord event = Objects.requireNonNullElse(verdict.updatedEvent(), sentEvent);
-        FieldValues values = loadValues(body, event);
-        byte[] outcome = recordOutcome(body, body.computeAppendDecisionId(event), verdict, values, state, isLegacy);
-        boolean isRejected = !verdict.isApproved() && verdict.updatedEvent() == null;
-        records.putRecord(body.createEventKey(), event.encodeWithOutcome(outcome, isRejected));
-        boolean excludesCurrent = append.excludesCurrent();
-        if (excludesCurrent) {
-            KeyWindows primary = windows.getWindows(primaryKey.windowsIndex);
-            firstAnswers.storeAnswer(primary, command.getArray(), recordKeyOffset, primaryKey, event.time());
-        }
-        if (!isRejected) {
-            boolean loadsTotals = appendAnswer != null && !excludesCurrent;
-            events.getAggregator()
-                    .addEvent(command.getArray(), recordKeyOffset, primaryKey, event.time(), values, loadsTotals);
-        }
-        if (appendAnswer != null) {
-            events.writeAppendAnswer(appendAnswer);
-        }
-        return outcome;
+        windows.decodeKey(windows.getWindowsIndex(streamId, 0), command, legacyKey);
+        append.readHeader(command, true, progress.getEntryTime(), progress.getLogTime());
+        applyGuard(body, start, legacyKey, command, true, sink);
     }
 
-    /** Leaves the totals of the primary key loaded. */
-    private Verdict evaluateDecision(DecisionBody body, @Nullable EventRecord event, byte[] state, boolean isLegacy) {
-        KeyWindows primary = components.windows().getWindows(body.streamId(), 0);
-        return evaluatorByStream[body.streamId()].evaluateDecision(
-                body, event, state, primary, progress.getLogTime(), isLegacy);
-    }
-
-    /** Stores the state after {@code verdict} and the feed record, and returns the value of the outcome record. */
-    private byte[] recordOutcome(
+    /** The array of {@code fields} has the event's record key from {@code start}, which ends with {@code key}. */
+    private void applyGuard(
             DecisionBody body,
-            byte[] decisionId,
-            Verdict verdict,
-            @Nullable FieldValues eventValues,
-            byte[] state,
-            boolean isLegacy) {
-        byte[] updatedState = verdict.updatedState();
-        if (updatedState != null) {
-            byte[] stateKey = body.createStateKey();
-            records.putRecord(stateKey, updatedState);
-            components.stateUpdates().addUpdate(stateKey, progress.getOffset(), updatedState);
+            int start,
+            WindowOperation key,
+            ByteReader fields,
+            boolean isLegacy,
+            @Nullable AnswerSink sink) {
+        byte[] payload = fields.getArray();
+        event.loadFields(payload, fields.getOffset(), fields.getRemaining());
+        Verdict verdict = evaluator.evaluateDecision(body, append.getTime(), progress.getLogTime(), isLegacy);
+        if (evaluator.isEventTooLate()) {
+            if (sink != null) {
+                sink.refuse(ErrorCode.INVALID_INPUT, LATE_EVENT_MESSAGE);
+            }
+            return;
         }
-        FieldValues stateValues =
-                KeyStateRecord.decodeValue(getStream(body), updatedState == null ? state : updatedState);
-        byte[] usedBody = isLegacy
-                ? body.array()
-                : body.encodeWithDefaults(
-                        getStream(body).decisions().get(body.decisionId()).parameters());
-        byte[] outcome = OutcomeRecord.encodeValue(
+        byte[] mutableFields = verdict.mutableFields();
+        if (mutableFields != null) {
+            event.overlayFields(mutableFields, 0, mutableFields.length);
+        }
+        concludeDecision(body, verdict, event, isLegacy);
+        boolean isRejected = !verdict.isApproved() && mutableFields == null;
+        scratch.clear();
+        EventRecord.writeGuardedHeader(
+                append,
+                progress.getEpoch(),
+                progress.getOffset(),
+                progress.getLogTime(),
+                mutableFields,
+                outcome,
+                isRejected,
+                scratch);
+        int recordKeyEnd = key.keyOffset + key.keyLength;
+        storeGuardedEvent(
+                payload,
+                start,
+                recordKeyEnd,
+                scratch.writeBytes(payload, fields.getOffset(), fields.getRemaining()),
+                isLegacy);
+
+        ByteWriter answer = sink == null ? null : sink.beginAnswer();
+        if (answer != null) {
+            byte[] decisionId =
+                    DecisionBody.computeAppendDecisionId(payload, start, recordKeyEnd, append.getSentTime());
+            CompactOutcome.decode(outcome.getArray(), 0)
+                    .writeOutcome(
+                            progress.getEpoch(),
+                            progress.getOffset(),
+                            progress.getLogTime(),
+                            body,
+                            decisionId,
+                            answer.writeBoolean(false));
+        }
+        events.aggregateEvent(payload, start, key, append, isRejected ? null : event, answer);
+        if (sink != null && answer != null) {
+            sink.endAnswer();
+        }
+    }
+
+    private void storeGuardedEvent(byte[] payload, int keyStart, int keyEnd, ByteWriter value, boolean isLegacy) {
+        records.beginRecord(payload, keyStart, keyEnd - keyStart).writeBytes(value.getArray(), 0, value.getSize());
+        records.endRecord();
+        FeedRecord.writeEventPrefix(payload, keyStart, keyEnd, feed.beginOutcome(streamId))
+                .writeBytes(value.getArray(), 0, value.getSize());
+        if (isLegacy) {
+            feed.endOutcome(streamId);
+        } else {
+            feed.endExpiringOutcome(streamId, append.getTime());
+        }
+    }
+
+    /** Stores the outcome of a decision on an event or a key, and returns the value of its record. */
+    private byte[] storeOutcome(
+            DecisionBody body, Verdict verdict, @Nullable FieldValues eventValues, boolean isLegacy) {
+        concludeDecision(body, verdict, eventValues, isLegacy);
+        byte[] value = OutcomeRecord.encodeValue(
                 progress.getEpoch(),
                 progress.getOffset(),
                 progress.getLogTime(),
                 body,
-                usedBody,
-                verdict.reason(),
-                decisionId,
-                eventValues,
-                stateValues);
-        records.putRecord(components.feed().addOutcome(body.streamId()), outcome);
-        return outcome;
+                body.computeDecisionId(),
+                CompactOutcome.decode(outcome.getArray(), 0));
+        records.putRecord(body.createOutcomeKey(), value);
+        feed.beginOutcome(streamId).writeBytes(value);
+        feed.endOutcome(streamId);
+        return value;
     }
 
-    private FieldValues loadValues(DecisionBody body, EventRecord event) {
-        return event.loadFields(new FieldValues(getStream(body).fields()));
+    /** Stores the state after {@code verdict}, and leaves the {@link CompactOutcome} in {@link #outcome}. */
+    private void concludeDecision(
+            DecisionBody body, Verdict verdict, @Nullable FieldValues eventValues, boolean isLegacy) {
+        byte[] updatedState = verdict.updatedState();
+        if (updatedState != null) {
+            byte[] stateKey = body.createStateKey();
+            records.putRecord(stateKey, updatedState);
+            updates.addUpdate(stateKey, progress.getOffset(), updatedState);
+            KeyStateRecord.loadFields(updatedState, state);
+        }
+        outcome.clear();
+        CompactOutcome.write(
+                body, verdict.reason(), isLegacy ? null : evaluator.loadParameters(body), eventValues, state, outcome);
     }
 
-    private StreamDefinition getStream(DecisionBody body) {
-        return schema.getStreams().get(body.streamId());
+    private void loadState(DecisionBody body, ByteReader command) {
+        KeyStateRecord.loadFields(updates.resolveSnapshot(body, command), state);
     }
 }

@@ -2,8 +2,10 @@ package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.request.PreparedAppend;
@@ -15,6 +17,7 @@ import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,11 +40,8 @@ public final class EntryApplier {
     private final ByteReader runs = new ByteReader();
     private final ByteReader command = new ByteReader();
 
-    /** The part of a guarded append's answer that follows its outcome. */
-    private final ByteWriter appendAnswer = new ByteWriter();
-
-    private EventApplier[] eventsByStream;
-    private DecisionApplier decisions;
+    private EventApplier[] eventsByStream = {};
+    private DecisionApplier[] decisionsByStream = {};
     private int stepCount;
     private long epoch;
 
@@ -49,8 +49,7 @@ public final class EntryApplier {
         this.components = components;
         windows = components.windows();
         schemas = new SchemaApplier(components);
-        eventsByStream = createEventAppliers(components);
-        decisions = new DecisionApplier(components.getSchema(), components, eventsByStream);
+        createStreamAppliers();
         Arrays.setAll(steps, index -> new Step());
     }
 
@@ -76,7 +75,7 @@ public final class EntryApplier {
             step.type = type;
             step.start = start;
             step.end = start + length;
-            if (type == CommandType.APPEND || type == CommandType.LEGACY_APPEND) {
+            if (type == CommandType.APPEND || type == CommandType.GUARDED_APPEND || type == CommandType.LEGACY_APPEND) {
                 step.streamId = RecordKeys.readStreamId(decoder.wrap(payload, start, length));
                 PackedText.skip(decoder);
                 windows.decodeKey(windows.getWindowsIndex(step.streamId, 0), decoder, step.key);
@@ -148,18 +147,11 @@ public final class EntryApplier {
             }
             index++;
             components.progress().advancePosition(epoch);
-            if (type == CommandType.APPEND || type == CommandType.LEGACY_APPEND) {
-                if (type == CommandType.APPEND) {
-                    components.digest().startHashing();
-                }
-                eventsByStream[step.streamId].applyAppend(
-                        payload, step.start, step.end, step.key, type == CommandType.LEGACY_APPEND, sink);
+            if (type == CommandType.APPEND) {
+                components.digest().startHashing();
+                eventsByStream[step.streamId].applyAppend(payload, step.start, step.end, step.key, false, sink);
             } else {
-                command.wrap(payload, step.start, step.end - step.start);
-                byte[] outcome = applyCommand(type, sink != null);
-                if (sink != null) {
-                    answerCommand(type, outcome, sink);
-                }
+                applyOtherStep(payload, type, step, sink);
             }
         }
         stepCount = 0;
@@ -184,24 +176,47 @@ public final class EntryApplier {
         return index;
     }
 
-    private static EventApplier[] createEventAppliers(PartitionComponents components) {
-        return components.getSchema().getStreams().stream()
+    private void applyOtherStep(byte[] payload, CommandType type, Step step, @Nullable AnswerSink sink) {
+        command.wrap(payload, step.start, step.end - step.start);
+        switch (type) {
+            case GUARDED_APPEND -> {
+                components.digest().startHashing();
+                decisionsByStream[step.streamId].applyGuardedAppend(payload, step.start, step.end, step.key, sink);
+            }
+            case LEGACY_APPEND ->
+                eventsByStream[step.streamId].applyAppend(payload, step.start, step.end, step.key, true, sink);
+            case LEGACY_GUARDED_APPEND -> {
+                DecisionBody body = DecisionBody.decode(command.readSizedBytes());
+                decisionsByStream[body.streamId()].applyLegacyGuardedAppend(body, command, sink);
+            }
+            default -> {
+                byte[] outcome = applyCommand(type);
+                if (sink != null) {
+                    answerCommand(type, outcome, sink);
+                }
+            }
+        }
+    }
+
+    private void createStreamAppliers() {
+        List<StreamDefinition> streams = components.getSchema().getStreams();
+        eventsByStream = streams.stream()
                 .map(stream -> new EventApplier(stream, components))
                 .toArray(EventApplier[]::new);
+        decisionsByStream = streams.stream()
+                .map(stream -> new DecisionApplier(stream, components, eventsByStream[stream.id()]))
+                .toArray(DecisionApplier[]::new);
     }
 
     /** Returns the outcome record if the command is a decision. */
-    private byte @Nullable [] applyCommand(CommandType type, boolean isAnswered) {
+    private byte @Nullable [] applyCommand(CommandType type) {
         switch (type) {
             case BIND, RECORD_CONFLICT ->
                 components.records().putRecord(command.readSizedBytes(), command.readBytes(command.getRemaining()));
             case DECIDE, LEGACY_DECIDE -> {
-                return decisions.applyDecision(command, type == CommandType.LEGACY_DECIDE);
-            }
-            case GUARDED_APPEND, LEGACY_GUARDED_APPEND -> {
-                appendAnswer.clear();
-                return decisions.applyGuardedAppend(
-                        command, type == CommandType.LEGACY_GUARDED_APPEND, isAnswered ? appendAnswer : null);
+                DecisionBody body = DecisionBody.decode(command.readSizedBytes());
+                return decisionsByStream[body.streamId()].applyDecision(
+                        body, command, type == CommandType.LEGACY_DECIDE);
             }
             case GUARDED_DUPLICATE -> {
                 return command.readSizedBytes();
@@ -216,8 +231,7 @@ public final class EntryApplier {
             }
             case SCHEMA -> {
                 schemas.applySchema(command);
-                eventsByStream = createEventAppliers(components);
-                decisions = new DecisionApplier(components.getSchema(), components, eventsByStream);
+                createStreamAppliers();
             }
             case BACKFILL -> schemas.applyBackfill(command);
             case TIME_STEP -> new TimeSteps(components).applyCommand(command);
@@ -226,6 +240,8 @@ public final class EntryApplier {
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
             case APPEND,
+                    GUARDED_APPEND,
+                    LEGACY_GUARDED_APPEND,
                     DELIVER,
                     DELIVER_RUNS,
                     SKIP_DELTAS,
@@ -250,10 +266,6 @@ public final class EntryApplier {
             sink.refuse(ErrorCode.IDENTITY_CONFLICT, PreparedAppend.CONFLICT_MESSAGE);
             return;
         }
-        if (type == CommandType.GUARDED_APPEND && outcome == null) {
-            sink.refuse(ErrorCode.INVALID_INPUT, DecisionApplier.LATE_EVENT_MESSAGE);
-            return;
-        }
         ByteWriter answer = sink.beginAnswer();
         if (answer == null) {
             return;
@@ -263,8 +275,6 @@ public final class EntryApplier {
             OutcomeRecord.writeOutcome(outcome, answer.writeBoolean(isReplayed));
         }
         switch (type) {
-            case GUARDED_APPEND, LEGACY_GUARDED_APPEND ->
-                answer.writeBytes(appendAnswer.getArray(), 0, appendAnswer.getSize());
             case DUPLICATE, GUARDED_DUPLICATE ->
                 eventsByStream[command.readVarInt()].writeDuplicateAnswer(command, answer);
             case REPLAY_ANSWER -> answer.writeBytes(command.getArray(), command.getOffset(), command.getRemaining());

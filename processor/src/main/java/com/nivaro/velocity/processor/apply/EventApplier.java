@@ -49,38 +49,44 @@ final class EventApplier {
                 progress.getEntryTime(),
                 progress.getLogTime());
         ByteWriter record = records.beginRecord(payload, start, recordKeyEnd - start);
-        writeRecordHeader(append, record);
+        EventRecord.writeHeader(append, progress.getEpoch(), progress.getOffset(), progress.getLogTime(), record);
         record.writeBytes(payload, reader.getOffset(), reader.getRemaining());
         records.endRecord();
 
         values.loadFields(payload, reader.getOffset(), reader.getRemaining());
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
-        if (append.excludesCurrent()) {
-            firstAnswers.storeAnswer(primary, payload, start, key, append.getTime());
-        }
-        aggregator.addEvent(payload, start, key, append.getTime(), values, answer != null && !append.excludesCurrent());
+        aggregateEvent(payload, start, key, append, values, answer);
         if (sink != null && answer != null) {
-            writeAppendAnswer(answer);
             sink.endAnswer();
         }
     }
 
-    /** Replicas whose checkpoints of 0.1.0 differ get the same record for a legacy command, so it has no log time. */
-    void writeRecordHeader(AppendCommand command, ByteWriter record) {
-        long logTime = command.isLegacy() ? EventRecord.NO_LOG_TIME : progress.getLogTime();
-        EventRecord.writeHeader(
-                command.hasExplicitTime(),
-                command.getTime(),
-                progress.getEpoch(),
-                progress.getOffset(),
-                logTime,
-                record);
-    }
-
-    /** Writes the answer for a new event, with the loaded totals of its primary key. */
-    void writeAppendAnswer(ByteWriter answer) {
-        progress.writePosition(answer);
-        primary.writeTotals(answer.writeVarLong(progress.getLogTime()).writeBoolean(false));
+    /**
+     * Adds a new event to its keys, and writes the answer of its append unless {@code answer} is null.
+     *
+     * @param payload has the event's record key from {@code start}, which ends with {@code key}
+     * @param fields null if a decision has rejected the event, which then counts in no aggregate
+     */
+    void aggregateEvent(
+            byte[] payload,
+            int start,
+            WindowOperation key,
+            AppendCommand command,
+            @Nullable FieldValues fields,
+            @Nullable ByteWriter answer) {
+        if (command.excludesCurrent()) {
+            firstAnswers.storeAnswer(primary, payload, start, key, command.getTime());
+        }
+        boolean loadsTotals = answer != null && !command.excludesCurrent();
+        if (fields != null) {
+            aggregator.addEvent(payload, start, key, command.getTime(), fields, loadsTotals);
+        } else if (loadsTotals) {
+            primary.loadTotals(payload, key.keyOffset, key.keyLength, progress.getLogTime());
+        }
+        if (answer != null) {
+            progress.writePosition(answer);
+            primary.writeTotals(answer.writeVarLong(progress.getLogTime()).writeBoolean(false));
+        }
     }
 
     /** Consumes the part of a {@code CommandType#DUPLICATE} that follows the stream. */

@@ -1,6 +1,6 @@
 package com.nivaro.velocity.processor.decision;
 
-import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.aggregate.AggregateResults;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
@@ -8,7 +8,6 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Evaluator;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.format.DecisionBody;
-import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.protocol.Limits;
@@ -28,10 +27,10 @@ public final class DecisionEvaluator {
      * The result of a decision.
      *
      * @param reason empty if the decision is approved
-     * @param updatedEvent null unless the decision sets a mutable field
+     * @param mutableFields those of the event that any decision has set; null unless this one sets one
      * @param updatedState the value of the key state's record; null unless the decision sets a state field
      */
-    public record Verdict(String reason, @Nullable EventRecord updatedEvent, byte @Nullable [] updatedState) {
+    public record Verdict(String reason, byte @Nullable [] mutableFields, byte @Nullable [] updatedState) {
         private static final Verdict APPROVED = new Verdict("", null, null);
 
         public static Verdict decline(String reason) {
@@ -56,40 +55,41 @@ public final class DecisionEvaluator {
     }
 
     private final StreamDefinition stream;
+    private final FieldValues event;
+    private final FieldValues state;
     private final DecisionValues values;
     private final Evaluator evaluator;
     private final ByteWriter updatedFields = new ByteWriter();
     private boolean isLegacy;
     private boolean isEventTooLate;
 
-    public DecisionEvaluator(StreamDefinition stream) {
+    /** The caller loads {@code event}, unless the decision is on a key, and {@code state} before each evaluation. */
+    public DecisionEvaluator(
+            StreamDefinition stream, AggregateResults aggregates, FieldValues event, FieldValues state) {
         this.stream = stream;
-        values = new DecisionValues(stream);
+        this.event = event;
+        this.state = state;
+        values = new DecisionValues(stream, aggregates, event, state);
         evaluator = new Evaluator(values);
     }
 
     /**
-     * Leaves the totals of the key loaded in {@code primary}.
+     * Leaves the loaded totals of the primary key undefined.
      *
-     * @param event null for a decision on a key
-     * @param state the value of the key state's record
+     * @param eventTime ignored for a decision on a key
      * @param isLegacyCommand whether release 0.1.0 logged the decision, which then gets the result that it had there
      */
-    public Verdict evaluateDecision(
-            DecisionBody body,
-            @Nullable EventRecord event,
-            byte[] state,
-            KeyWindows primary,
-            long logTime,
-            boolean isLegacyCommand) {
+    public Verdict evaluateDecision(DecisionBody body, long eventTime, long logTime, boolean isLegacyCommand) {
         DecisionDefinition decision = stream.decisions().get(body.decisionId());
         isLegacy = isLegacyCommand;
         isEventTooLate = false;
-        values.loadRequest(body, event, state);
-        values.loadAggregates(primary, logTime, decision.target() == DecisionTarget.APPEND && !isLegacy);
-        Verdict verdict = computeVerdict(decision, event);
-        values.restoreTotals();
-        return verdict;
+        values.loadRequest(body, eventTime, logTime, decision.target() == DecisionTarget.APPEND && !isLegacy);
+        return computeVerdict(decision);
+    }
+
+    /** Returns the parameters of {@code body} with their defaults, valid until the next call of any method. */
+    public FieldValues loadParameters(DecisionBody body) {
+        return values.loadParameters(body);
     }
 
     /**
@@ -100,43 +100,39 @@ public final class DecisionEvaluator {
         return isEventTooLate;
     }
 
-    private Verdict computeVerdict(DecisionDefinition decision, @Nullable EventRecord event) {
+    private Verdict computeVerdict(DecisionDefinition decision) {
         try {
             List<DecisionDefinition.Requirement> requirements = decision.requirements();
             for (int index = 0; index < requirements.size(); index++) {
                 if (evaluateExpression(requirements.get(index).condition()) == 0) {
-                    return createDecline(requirements.get(index).reason(), decision, event);
+                    return createDecline(requirements.get(index).reason(), decision);
                 }
             }
             return decision.eventUpdates().isEmpty() && decision.stateUpdates().isEmpty()
                     ? Verdict.APPROVED
-                    : new Verdict(
-                            "", updateEvent(event, decision.eventUpdates()), updateState(decision.stateUpdates()));
+                    : new Verdict("", updateEvent(decision.eventUpdates()), updateState(decision.stateUpdates()));
         } catch (EvaluationException exception) {
-            return createDecline(exception.reason, decision, event);
+            return createDecline(exception.reason, decision);
         }
     }
 
     /** An event that {@code on_decline} fails to mark would look approved, so it is rejected instead. */
-    private Verdict createDecline(String reason, DecisionDefinition decision, @Nullable EventRecord event) {
+    private Verdict createDecline(String reason, DecisionDefinition decision) {
         try {
-            return new Verdict(reason, updateEvent(event, decision.declineUpdates()), null);
+            return new Verdict(reason, updateEvent(decision.declineUpdates()), null);
         } catch (EvaluationException _) {
             return Verdict.decline(reason);
         }
     }
 
-    private @Nullable EventRecord updateEvent(@Nullable EventRecord event, Map<Integer, Expression> updates)
-            throws EvaluationException {
-        return event == null || updates.isEmpty()
-                ? null
-                : event.withMutableFields(encodeUpdatedFields(stream.fields(), values.getEvent(), updates));
+    private byte @Nullable [] updateEvent(Map<Integer, Expression> updates) throws EvaluationException {
+        return updates.isEmpty() ? null : encodeUpdatedFields(stream.fields(), event, updates);
     }
 
     private byte @Nullable [] updateState(Map<Integer, Expression> updates) throws EvaluationException {
         return updates.isEmpty()
                 ? null
-                : KeyStateRecord.encodeValue(encodeUpdatedFields(stream.stateFields(), values.getState(), updates));
+                : KeyStateRecord.encodeValue(encodeUpdatedFields(stream.stateFields(), state, updates));
     }
 
     /** Encodes the mutable fields that this or an earlier decision has set. The others keep following their defaults. */

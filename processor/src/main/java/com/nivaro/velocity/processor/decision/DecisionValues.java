@@ -1,14 +1,11 @@
 package com.nivaro.velocity.processor.decision;
 
 import com.nivaro.velocity.processor.aggregate.AggregateResults;
-import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;
 import com.nivaro.velocity.processor.format.DecisionBody;
-import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FieldValues;
-import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -16,63 +13,47 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A reusable view of what the expressions of a stream's decisions read. */
+/** A reusable view of what the expressions of a stream's decisions read. It loads only the aggregates that they reach. */
 final class DecisionValues implements MemberValues {
+    private static final int NO_AGGREGATE = -1;
+
     private final int primaryKeyId;
+    private final AggregateResults aggregates;
     private final FieldValues event;
     private final FieldValues state;
     private final FieldValues[] parametersByDecision;
     private final ByteReader reader = new ByteReader();
     private @Nullable DecisionBody body;
-    private @Nullable KeyWindows primary;
     private long eventTime;
     private long logTime;
 
     /** The time whose period the aggregates must cover: that of a guarded event, or else the log time. */
     private long checkedTime;
 
-    private long totalsTime;
+    private int loadedAggregateId;
 
-    DecisionValues(StreamDefinition stream) {
+    DecisionValues(StreamDefinition stream, AggregateResults aggregates, FieldValues event, FieldValues state) {
+        this.aggregates = aggregates;
+        this.event = event;
+        this.state = state;
         primaryKeyId = stream.getPrimaryKey().field().id();
-        event = new FieldValues(stream.fields());
-        state = new FieldValues(stream.stateFields());
         parametersByDecision = stream.decisions().stream()
                 .map(decision -> new FieldValues(decision.parameters()))
                 .toArray(FieldValues[]::new);
     }
 
-    /** {@code record} is null for a decision on a key, and {@code stateValue} is the value of the key state's record. */
-    void loadRequest(DecisionBody request, @Nullable EventRecord record, byte[] stateValue) {
+    /** With {@code checksEventTime} the aggregates must cover the period of the event. */
+    void loadRequest(DecisionBody request, long timeOfEvent, long entryLogTime, boolean checksEventTime) {
         body = request;
-        request.loadParameters(parametersByDecision[request.decisionId()]);
-        KeyStateRecord.loadFields(stateValue, state);
-        if (record != null) {
-            record.loadFields(event);
-            eventTime = record.time();
-        }
-    }
-
-    /** Loads the totals of the request's key. With {@code checksEventTime} they must cover the period of the event. */
-    void loadAggregates(KeyWindows primaryKey, long entryLogTime, boolean checksEventTime) {
-        primary = primaryKey;
+        eventTime = timeOfEvent;
         logTime = entryLogTime;
-        checkedTime = checksEventTime ? eventTime : entryLogTime;
-        totalsTime = Long.MIN_VALUE;
-        loadTotals(logTime);
+        checkedTime = checksEventTime ? timeOfEvent : entryLogTime;
+        loadedAggregateId = NO_AGGREGATE;
+        loadParameters(request);
     }
 
-    /** Reloads the totals if the evaluation has moved them to the period of a future event. */
-    void restoreTotals() {
-        loadTotals(logTime);
-    }
-
-    FieldValues getEvent() {
-        return event;
-    }
-
-    FieldValues getState() {
-        return state;
+    FieldValues loadParameters(DecisionBody request) {
+        return request.loadParameters(parametersByDecision[request.decisionId()]);
     }
 
     @Override
@@ -89,7 +70,7 @@ final class DecisionValues implements MemberValues {
     @Override
     public long getNumber(Member member) {
         return switch (member.variable()) {
-            case AGGREGATES -> getResults().getNumber(member.id());
+            case AGGREGATES -> aggregates.getNumber(member.id());
             case NOW -> logTime;
             case PARAMS, EVENT, STATE ->
                 member.id() == Member.EVENT_TIME ? eventTime : getFields(member).getNumber(member.id());
@@ -99,7 +80,7 @@ final class DecisionValues implements MemberValues {
     @Override
     public ByteReader openText(Member member) {
         if (member.variable() == Member.Variable.AGGREGATES) {
-            ByteWriter text = getResults().getText(member.id());
+            ByteWriter text = aggregates.getText(member.id());
             return reader.wrap(text.getArray(), 0, text.getSize());
         }
         if (!isIdentity(member)) {
@@ -114,23 +95,24 @@ final class DecisionValues implements MemberValues {
 
     /** An event that a window no longer covers would pass its limit without counting against it. */
     private Presence loadAggregate(int aggregateId) {
-        TimeWindow window = getResults().getWindow(aggregateId);
+        TimeWindow window = aggregates.getWindow(aggregateId);
         if (checkedTime < logTime && checkedTime <= window.getCutoff(logTime)) {
             return Presence.EXPIRED;
         }
         boolean isInNextPeriod = checkedTime > logTime
                 && window instanceof CalendarWindow
                 && checkedTime >= window.getExpiryTime(logTime);
-        loadTotals(isInNextPeriod ? checkedTime : logTime);
-        return getResults().getPresence(aggregateId);
-    }
-
-    private void loadTotals(long asOf) {
-        if (asOf != totalsTime) {
-            totalsTime = asOf;
+        if (aggregateId != loadedAggregateId) {
+            loadedAggregateId = aggregateId;
             DecisionBody request = getBody();
-            Objects.requireNonNull(primary).loadTotals(request.array(), request.keyOffset(), request.keyLength(), asOf);
+            aggregates.loadAggregate(
+                    aggregateId,
+                    request.array(),
+                    request.keyOffset(),
+                    request.keyLength(),
+                    isInNextPeriod ? checkedTime : logTime);
         }
+        return aggregates.getPresence(aggregateId);
     }
 
     /** Returns whether {@code member} is the event's id, time or primary key, none of which is among its fields. */
@@ -148,9 +130,5 @@ final class DecisionValues implements MemberValues {
 
     private DecisionBody getBody() {
         return Objects.requireNonNull(body);
-    }
-
-    private AggregateResults getResults() {
-        return Objects.requireNonNull(primary).getResults();
     }
 }

@@ -16,7 +16,6 @@ public final class AppendCommand {
 
     private int flags;
     private long time;
-    private boolean isLegacy;
 
     /** Writes the part of a body between the record key and the fields. {@code time} may be {@link #NO_TIME}. */
     public static ByteWriter writeHeader(long time, boolean excludesCurrent, long entryTime, ByteWriter entry) {
@@ -25,9 +24,8 @@ public final class AppendCommand {
     }
 
     /** Advances {@code body} from the end of the record key to the fields. An event without a time gets {@code logTime}. */
-    public void readHeader(ByteReader body, boolean isLegacyCommand, long entryTime, long logTime) {
-        isLegacy = isLegacyCommand;
-        if (isLegacyCommand) {
+    public void readHeader(ByteReader body, boolean isLegacy, long entryTime, long logTime) {
+        if (isLegacy) {
             flags = body.readByte();
             time = hasExplicitTime() ? body.readVarLong() : logTime;
         } else {
@@ -50,7 +48,8 @@ public final class AppendCommand {
         return (flags & FLAG_EXCLUDE_CURRENT) != 0;
     }
 
-    public boolean isLegacy() {
-        return isLegacy;
+    /** Returns the time of the request, or {@link #NO_TIME}. */
+    public long getSentTime() {
+        return hasExplicitTime() ? time : NO_TIME;
     }
 }

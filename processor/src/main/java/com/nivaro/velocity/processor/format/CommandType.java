@@ -44,7 +44,7 @@ public enum CommandType {
     /** A {@link #DECIDE} that release 0.1.0 logged. It is evaluated under the rules of that release. */
     LEGACY_DECIDE(30),
 
-    /** The same for a {@link #GUARDED_APPEND}. */
+    /** The same for a {@link #GUARDED_APPEND}: the sized decision body, a snapshot, and a {@link #LEGACY_APPEND}. */
     LEGACY_GUARDED_APPEND(31),
 
     /**
@@ -54,8 +54,8 @@ public enum CommandType {
     DECIDE(33),
 
     /**
-     * A new event with a decision: the sized decision body, a snapshot, then the body of an {@link #APPEND}. It is
-     * refused when it is applied if the decision needs a window that no longer covers the event.
+     * A new event with a decision: the body of an {@link #APPEND}, with the {@code var} decision, its sized parameters and
+     * a snapshot in front of the fields. It is refused when it is applied if the decision needs a window that no longer covers the event.
      */
     GUARDED_APPEND(34),
 

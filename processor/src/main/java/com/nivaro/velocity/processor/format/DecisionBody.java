@@ -1,13 +1,11 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.Hashes;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.List;
 
 /**
  * A validated decision body of {@code docs/protocol.md}, which fills {@code array}, and the offsets of its parts. The
@@ -30,14 +28,22 @@ public record DecisionBody(
 
     /** Returns the body of a decision that guards the append of the event whose record key is {@code eventKey}. */
     public static DecisionBody forAppend(byte[] eventKey, int decisionId, byte[] parameters) {
-        ByteReader identity = new ByteReader(eventKey);
-        ByteWriter body = new ByteWriter().writeVarLong(RecordKeys.readStreamId(identity));
-        int idOffset = identity.getOffset();
-        PackedText.skip(identity);
-        body.writeVarLong(decisionId).writeByte(EMPTY_TEXT);
-        body.writeBytes(eventKey, identity.getOffset(), identity.getRemaining());
-        body.writeBoolean(true).writeBytes(eventKey, idOffset, identity.getOffset() - idOffset);
+        ByteWriter body = new ByteWriter();
+        writeAppendPrefix(new ByteReader(eventKey), decisionId, body);
         return decode(body.writeBytes(parameters).toByteArray());
+    }
+
+    /** Consumes an event's record key, and writes the body of its guard up to the parameters. */
+    public static void writeAppendPrefix(ByteReader eventKey, int decisionId, ByteWriter body) {
+        body.writeVarLong(RecordKeys.readStreamId(eventKey))
+                .writeVarLong(decisionId)
+                .writeByte(EMPTY_TEXT);
+        int idOffset = eventKey.getOffset();
+        PackedText.skip(eventKey);
+        int keyOffset = eventKey.getOffset();
+        PackedText.skip(eventKey);
+        body.writeBytes(eventKey.getArray(), keyOffset, eventKey.getOffset() - keyOffset);
+        body.writeBoolean(true).writeBytes(eventKey.getArray(), idOffset, keyOffset - idOffset);
     }
 
     public static DecisionBody decode(byte[] array) {
@@ -94,17 +100,6 @@ public record DecisionBody(
         return values;
     }
 
-    /** Returns the body with the default of each parameter that the request omits. */
-    public byte[] encodeWithDefaults(List<FieldDefinition> parameters) {
-        if (parameters.isEmpty()) {
-            return array;
-        }
-        FieldValues values = loadParameters(new FieldValues(parameters));
-        ByteWriter body = new ByteWriter().writeBytes(array, 0, parametersOffset);
-        parameters.forEach(parameter -> values.writeField(parameter, body));
-        return body.toByteArray();
-    }
-
     /** Returns what a binding fixes: the SHA-256 of the {@code var} stream and the {@code text} primary key. */
     public byte[] computeFingerprint() {
         return Hashes.computeSha256(new ByteWriter()
@@ -113,13 +108,16 @@ public record DecisionBody(
                 .toByteArray());
     }
 
-    /** Returns the decision id of a guarded append. The time tells apart events that reuse an expired id. */
-    public byte[] computeAppendDecisionId(EventRecord event) {
-        ByteWriter identity = new ByteWriter().writeByte(APPEND_ID_PREFIX).writeBytes(createEventKey());
-        if (event.hasExplicitTime()) {
-            identity.writeVarLong(event.time());
+    /**
+     * Returns the decision id of a guarded append, whose record key is from {@code start} to {@code end}. The time as
+     * sent, which may be {@link AppendCommand#NO_TIME}, tells apart events that reuse an expired id.
+     */
+    public static byte[] computeAppendDecisionId(byte[] array, int start, int end, long sentTime) {
+        ByteWriter identity = new ByteWriter().writeByte(APPEND_ID_PREFIX).writeBytes(array, start, end - start);
+        if (sentTime != AppendCommand.NO_TIME) {
+            identity.writeVarLong(sentTime);
         }
-        return Arrays.copyOf(Hashes.computeSha256(identity.toByteArray()), DECISION_ID_BYTES);
+        return Arrays.copyOf(Hashes.computeSha256(identity.getArray(), identity.getSize()), DECISION_ID_BYTES);
     }
 
     /** Returns the first 16 bytes of the SHA-256 of the idempotency key in UTF-8. */

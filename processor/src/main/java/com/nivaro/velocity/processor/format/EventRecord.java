@@ -8,11 +8,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The value of an event's record: {@code u8} flags, {@code var} time, the {@code position} of its append, the {@code
- * signed} difference from the time to the log time of the append, the {@code var} conflict time, the mutable {@code fields} that a decision has set, the outcome record of the decision that guarded
- * its append, and last the {@code fields} as sent. The log time, the conflict time, the mutable fields and the outcome are present if
+ * signed} difference from the time to the log time of the append, the {@code var} conflict time, the mutable {@code fields} that a decision has set, the outcome of the decision that guarded
+ * its append (a {@link CompactOutcome}, or an {@link OutcomeRecord} from 0.1.0), and last the {@code fields} as sent. The log time, the conflict time, the mutable fields and the outcome are present if
  * flagged; the last two each have a {@code var} length.
  *
- * @param logTime {@link #NO_LOG_TIME} for an event that release 0.1.0 logged
+ * @param logTime {@link #NO_LOG_TIME} for an event that release 0.1.0 stored
  * @param conflictTime the highest time of this event and of the requests that were refused as conflicts with it. The
  *     record is kept until that time has expired, so such a request can never take effect.
  */
@@ -78,11 +78,30 @@ public record EventRecord(
         return event == null || stream.isExpired(event.time(), horizonTime) ? null : event;
     }
 
-    /** Writes the part of a new record that precedes its fields. {@code logTime} may be {@link #NO_LOG_TIME}. */
-    public static void writeHeader(
-            boolean hasExplicitTime, long time, long epoch, long offset, long logTime, ByteWriter value) {
-        int flags = (hasExplicitTime ? FLAG_EXPLICIT_TIME : 0) | (logTime == NO_LOG_TIME ? 0 : FLAG_LOG_TIME);
-        writeHeader(flags, time, epoch, offset, logTime, value);
+    /** Writes the part of the record of a plain append that precedes its fields. */
+    public static void writeHeader(AppendCommand append, long epoch, long offset, long logTime, ByteWriter value) {
+        writeHeader(getNewFlags(append), append.getTime(), epoch, offset, logTime, value);
+    }
+
+    /** Like {@link #writeHeader}, for a guarded append. {@code mutableFields} is null if the decision has set none. */
+    public static void writeGuardedHeader(
+            AppendCommand append,
+            long epoch,
+            long offset,
+            long logTime,
+            byte @Nullable [] mutableFields,
+            ByteWriter outcome,
+            boolean isRejected,
+            ByteWriter value) {
+        int flags = getNewFlags(append)
+                | FLAG_OUTCOME
+                | (mutableFields == null ? 0 : FLAG_MUTABLE_FIELDS)
+                | (isRejected ? FLAG_REJECTED : 0);
+        writeHeader(flags, append.getTime(), epoch, offset, logTime, value);
+        if (mutableFields != null) {
+            value.writeSizedBytes(mutableFields);
+        }
+        value.writeVarLong(outcome.getSize()).writeBytes(outcome.getArray(), 0, outcome.getSize());
     }
 
     public boolean hasExplicitTime() {
@@ -98,38 +117,45 @@ public record EventRecord(
         return Arrays.equals(array, fieldsOffset, array.length, fields, 0, fields.length);
     }
 
-    /** Returns the outcome record of the decision that guarded the append, or null if there was none. */
-    public byte @Nullable [] findOutcome() {
-        return (flags & FLAG_OUTCOME) != 0 ? Arrays.copyOfRange(array, outcomeOffset, fieldsOffset) : null;
+    /** Returns the time of the request, or {@link AppendCommand#NO_TIME}. */
+    public long getSentTime() {
+        return hasExplicitTime() ? time : AppendCommand.NO_TIME;
+    }
+
+    /** Returns the {@link OutcomeRecord} of the decision that guarded the append, or null if there was none. */
+    public byte @Nullable [] findOutcome(byte[] recordKey) {
+        if ((flags & FLAG_OUTCOME) == 0) {
+            return null;
+        }
+        if (!CompactOutcome.isCompact(array, outcomeOffset)) {
+            return Arrays.copyOfRange(array, outcomeOffset, fieldsOffset);
+        }
+        CompactOutcome outcome = CompactOutcome.decode(array, outcomeOffset);
+        byte[] decisionId = DecisionBody.computeAppendDecisionId(recordKey, 0, recordKey.length, getSentTime());
+        return OutcomeRecord.encodeValue(epoch, offset, logTime, outcome.createBody(recordKey), decisionId, outcome);
     }
 
     /** Loads the defaults, the fields as sent and the mutable values into {@code values}, and returns it. */
     public FieldValues loadFields(FieldValues values) {
         values.loadFields(array, fieldsOffset, array.length - fieldsOffset);
-        values.overlayFields(mutableFieldsOffset, mutableFieldsLength);
+        values.overlayFields(array, mutableFieldsOffset, mutableFieldsLength);
         return values;
     }
 
     public EventRecord withMutableFields(byte[] mutableFields) {
-        return decode(encodeValue(flags | FLAG_MUTABLE_FIELDS, conflictTime, mutableFields, findOutcome()));
-    }
-
-    /** Returns the value of this record with the outcome of its append. */
-    public byte[] encodeWithOutcome(byte[] outcome, boolean isRejected) {
-        return encodeValue(
-                flags | FLAG_OUTCOME | (isRejected ? FLAG_REJECTED : 0), conflictTime, copyMutableFields(), outcome);
+        return decode(encodeValue(flags | FLAG_MUTABLE_FIELDS, conflictTime, mutableFields));
     }
 
     public byte[] encodeWithConflictTime(long newConflictTime) {
-        return encodeValue(flags | FLAG_CONFLICT_TIME, newConflictTime, copyMutableFields(), findOutcome());
+        return encodeValue(flags | FLAG_CONFLICT_TIME, newConflictTime, copyMutableFields());
     }
 
     private byte[] copyMutableFields() {
         return Arrays.copyOfRange(array, mutableFieldsOffset, mutableFieldsOffset + mutableFieldsLength);
     }
 
-    private byte[] encodeValue(int newFlags, long newConflictTime, byte[] mutableFields, byte @Nullable [] outcome) {
-        ByteWriter value = new ByteWriter(256);
+    private byte[] encodeValue(int newFlags, long newConflictTime, byte[] mutableFields) {
+        ByteWriter value = new ByteWriter(array.length + mutableFields.length + 2 * Long.BYTES);
         writeHeader(newFlags, time, epoch, offset, logTime, value);
         if ((newFlags & FLAG_CONFLICT_TIME) != 0) {
             value.writeVarLong(newConflictTime);
@@ -137,8 +163,9 @@ public record EventRecord(
         if ((newFlags & FLAG_MUTABLE_FIELDS) != 0) {
             value.writeSizedBytes(mutableFields);
         }
-        if (outcome != null) {
-            value.writeSizedBytes(outcome);
+        if ((newFlags & FLAG_OUTCOME) != 0) {
+            value.writeVarLong(fieldsOffset - outcomeOffset)
+                    .writeBytes(array, outcomeOffset, fieldsOffset - outcomeOffset);
         }
         return value.writeBytes(array, fieldsOffset, array.length - fieldsOffset)
                 .toByteArray();
@@ -149,5 +176,9 @@ public record EventRecord(
         if ((flags & FLAG_LOG_TIME) != 0) {
             value.writeSignedVarLong(logTime - time);
         }
+    }
+
+    private static int getNewFlags(AppendCommand append) {
+        return FLAG_LOG_TIME | (append.hasExplicitTime() ? FLAG_EXPLICIT_TIME : 0);
     }
 }

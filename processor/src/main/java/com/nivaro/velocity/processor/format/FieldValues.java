@@ -15,11 +15,13 @@ public final class FieldValues {
     /** The {@link #loadCount} at which each field was last stored, so that a load resets nothing. */
     private final long[] loadNumbers;
 
-    /** The index of each stored text in the loaded array. */
+    /** The index of each stored text in {@link #array}, or the complement of its index in {@link #overlayArray}. */
     private final int[] offsets;
 
     private final int[] textLengths;
     private final ByteReader reader = new ByteReader();
+    private byte[] array = {};
+    private byte[] overlayArray = {};
     private long loadCount = 1;
 
     public FieldValues(List<FieldDefinition> definitions) {
@@ -30,14 +32,16 @@ public final class FieldValues {
         textLengths = new int[fields.length];
     }
 
-    public void loadFields(byte[] array, int offset, int length) {
+    public void loadFields(byte[] source, int offset, int length) {
         loadCount++;
-        decodeFields(reader.wrap(array, offset, length));
+        array = source;
+        decodeFields(reader.wrap(source, offset, length), 0);
     }
 
-    /** Adds the fields in another range of the loaded array. */
-    void overlayFields(int offset, int length) {
-        decodeFields(reader.wrap(reader.getArray(), offset, length));
+    /** Adds further fields, at most once after a load. */
+    public void overlayFields(byte[] source, int offset, int length) {
+        overlayArray = source;
+        decodeFields(reader.wrap(source, offset, length), -1);
     }
 
     public boolean isPresent(int id) {
@@ -55,11 +59,14 @@ public final class FieldValues {
     }
 
     byte[] getTextArray(int id) {
-        return isStored(id) ? reader.getArray() : Objects.requireNonNull(fields[id].defaultText());
+        if (!isStored(id)) {
+            return Objects.requireNonNull(fields[id].defaultText());
+        }
+        return offsets[id] < 0 ? overlayArray : array;
     }
 
     int getTextOffset(int id) {
-        return isStored(id) ? offsets[id] : 0;
+        return isStored(id) ? Math.max(offsets[id], ~offsets[id]) : 0;
     }
 
     int getTextLength(int id) {
@@ -90,6 +97,23 @@ public final class FieldValues {
         }
     }
 
+    /** Returns whether any field has its value by default. */
+    boolean usesDefault() {
+        for (int id = 0; id < fields.length; id++) {
+            if (!isStored(id) && isPresent(id)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Writes the present values, including defaults. */
+    public void writeFields(ByteWriter writer) {
+        for (FieldDefinition field : fields) {
+            writeField(field, writer);
+        }
+    }
+
     /** Writes the present values of the mutable fields, including defaults. */
     public ByteWriter writeMutableFields(ByteWriter writer) {
         for (FieldDefinition field : fields) {
@@ -104,7 +128,7 @@ public final class FieldValues {
         writer.writeVarLong(field.id() * 2L + (field.isText() ? 1 : 0));
     }
 
-    private void decodeFields(ByteReader encoded) {
+    private void decodeFields(ByteReader encoded, int offsetMask) {
         while (encoded.hasRemaining()) {
             int header = encoded.readVarInt();
             int id = header >>> 1;
@@ -112,9 +136,10 @@ public final class FieldValues {
             if ((header & 1) == 0) {
                 numbers[id] = encoded.readSignedVarLong();
             } else {
-                offsets[id] = encoded.getOffset();
+                int offset = encoded.getOffset();
                 PackedText.skip(encoded);
-                textLengths[id] = encoded.getOffset() - offsets[id];
+                offsets[id] = offset ^ offsetMask;
+                textLengths[id] = encoded.getOffset() - offset;
             }
         }
     }

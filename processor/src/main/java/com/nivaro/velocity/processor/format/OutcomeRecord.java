@@ -4,7 +4,6 @@ import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The value of an outcome's record and of its feed record: {@code u8} version, then the outcome as on the wire. Its body
@@ -16,32 +15,16 @@ public final class OutcomeRecord {
 
     private OutcomeRecord() {}
 
-    /** {@code eventValues} and {@code stateValues} are the values after the decision; the former is null without an event. */
+    /** Returns the value for the decision of {@code body}, which was made at a position and a log time. */
     public static byte[] encodeValue(
-            long epoch,
-            long offset,
-            long logTime,
-            DecisionBody body,
-            byte[] usedBody,
-            String reason,
-            byte[] decisionId,
-            @Nullable FieldValues eventValues,
-            FieldValues stateValues) {
-        ByteWriter value = new ByteWriter(256);
-        if (Arrays.equals(usedBody, body.array())) {
-            value.writeByte(VERSION);
-        } else {
+            long epoch, long offset, long logTime, DecisionBody body, byte[] decisionId, CompactOutcome outcome) {
+        ByteWriter value = new ByteWriter(192);
+        if (outcome.usesDefaultParameters()) {
             value.writeByte(VERSION_WITH_SENT_BODY).writeSizedBytes(body.array());
+        } else {
+            value.writeByte(VERSION);
         }
-        value.writeVarLong(epoch).writeVarLong(offset);
-        value.writeVarLong(logTime)
-                .writeInt(usedBody.length)
-                .writeBytes(usedBody)
-                .writeBoolean(reason.isEmpty())
-                .writeString(reason)
-                .writeBytes(decisionId);
-        writeMutableFields(eventValues, value);
-        writeMutableFields(stateValues, value);
+        outcome.writeOutcome(epoch, offset, logTime, body, decisionId, value);
         return value.toByteArray();
     }
 
@@ -63,14 +46,6 @@ public final class OutcomeRecord {
     public static void writeOutcome(byte[] value, ByteWriter answer) {
         ByteReader reader = openValue(value);
         answer.writeBytes(value, reader.getOffset(), reader.getRemaining());
-    }
-
-    private static void writeMutableFields(@Nullable FieldValues values, ByteWriter value) {
-        int prefixOffset = value.beginLengthPrefix();
-        if (values != null) {
-            values.writeMutableFields(value);
-        }
-        value.endLengthPrefix(prefixOffset);
     }
 
     private static byte[] readSentBody(byte[] value) {

@@ -63,7 +63,7 @@ public record PreparedAppend(
         String violation = findViolation(StreamDefinition.NO_DECISION, timeMillis);
         if (violation == null) {
             int prefixOffset = CommandType.APPEND.beginCommand(entry);
-            SizePrefix.endContent(writeAppendBody(timeMillis, entry), prefixOffset);
+            SizePrefix.endContent(writeAppendHeader(timeMillis, entry).writeBytes(fields), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
         }
@@ -113,14 +113,14 @@ public record PreparedAppend(
         return time > timeMillis + Limits.MAX_FUTURE_MILLIS ? FUTURE_MESSAGE : null;
     }
 
-    ByteWriter writeAppendBody(long entryTime, ByteWriter entry) {
-        return AppendCommand.writeHeader(time, excludesCurrent, entryTime, entry.writeBytes(recordKey))
-                .writeBytes(fields);
+    /** Writes the body of the command up to the fields. */
+    ByteWriter writeAppendHeader(long entryTime, ByteWriter entry) {
+        return AppendCommand.writeHeader(time, excludesCurrent, entryTime, entry.writeBytes(recordKey));
     }
 
     private boolean repeatsRequest(EventRecord original, @Nullable DecisionBody guard) {
-        byte[] outcome = original.findOutcome();
-        return time == (original.hasExplicitTime() ? original.time() : NO_TIME)
+        byte[] outcome = original.findOutcome(recordKey);
+        return time == original.getSentTime()
                 && original.hasFields(fields)
                 && (outcome == null ? guard == null : guard != null && OutcomeRecord.hasBody(outcome, guard));
     }
@@ -143,7 +143,7 @@ public record PreparedAppend(
     }
 
     private void writeDuplicate(EventRecord original, byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        byte[] outcome = original.findOutcome();
+        byte[] outcome = original.findOutcome(recordKey);
         int prefixOffset;
         if (excludesCurrent) {
             prefixOffset = CommandType.REPLAY_ANSWER.beginCommand(entry);

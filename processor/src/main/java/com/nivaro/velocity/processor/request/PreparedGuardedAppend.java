@@ -44,9 +44,11 @@ record PreparedGuardedAppend(
         String violation = append.findViolation(body.decisionId(), timeMillis);
         if (violation == null) {
             int prefixOffset = CommandType.GUARDED_APPEND.beginCommand(entry);
-            KeyStateUpdates.writeSnapshot(
-                    append.stream(), false, progress, stored, entry.writeSizedBytes(body.array()));
-            SizePrefix.endContent(append.writeAppendBody(timeMillis, entry), prefixOffset);
+            int parametersLength = body.array().length - body.parametersOffset();
+            append.writeAppendHeader(timeMillis, entry).writeVarLong(body.decisionId());
+            entry.writeVarLong(parametersLength).writeBytes(body.array(), body.parametersOffset(), parametersLength);
+            KeyStateUpdates.writeSnapshot(append.stream(), false, progress, stored, entry);
+            SizePrefix.endContent(entry.writeBytes(append.fields()), prefixOffset);
         } else {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
         }

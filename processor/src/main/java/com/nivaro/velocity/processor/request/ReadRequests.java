@@ -12,7 +12,6 @@ import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.PartitionComponents;
-import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -23,18 +22,13 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Validates the read requests of {@code docs/protocol.md} and writes their answers, with the schema at that later time. */
 public final class ReadRequests {
     private static final byte[][] NO_RECORD_KEYS = {};
-
-    /** A page of the outcome feed ends with the outcome that takes it to this size. */
-    private static final int MAX_FEED_PAGE_BYTES = 1024 * 1024;
 
     private final RequestValidator validator;
     private final PartitionComponents components;
@@ -126,17 +120,13 @@ public final class ReadRequests {
         if (skipCount < 0) {
             throw RequestValidator.createInvalidInput("the number of outcomes to skip exceeds 63 bits");
         }
-        // A client of 0.1.0 ignores timelines, so its count may include outcomes that are lost.
-        boolean resolvesTimelines = body.hasRemaining() && body.readBoolean();
-        long plainCount = resolvesTimelines ? 0 : skipCount;
-        if (plainCount > components.lineage().getMaxUnambiguousCount(streamId)) {
-            throw new VelocityException(
-                    ErrorCode.INVALID_TOKEN,
-                    "the cluster has accepted data loss, after which this client could skip outcomes; upgrade it, and keep its cursor");
+        boolean isPlainClient = !(body.hasRemaining() && body.readBoolean());
+        FeedRead read = new FeedRead(components, streamId, skipCount, (int) limit, isPlainClient);
+        VelocityException refusal = read.findForkRefusal();
+        if (refusal != null) {
+            throw refusal;
         }
-        byte[][] keys = new byte[(int) limit][];
-        Arrays.setAll(keys, index -> RecordKeys.createFeedKey(streamId, skipCount + index));
-        return new FeedRead(keys, components.lineage(), streamId, plainCount);
+        return read;
     }
 
     /** Lists the delivered offsets of {@code sources} unless it is null. */
@@ -227,7 +217,7 @@ public final class ReadRequests {
             answer.writeBoolean(true).writeVarLong(event.time());
             answer.writeVarLong(event.epoch()).writeVarLong(event.offset());
             FieldValues values = event.loadFields(new FieldValues(stream.fields()));
-            stream.fields().forEach(field -> values.writeField(field, answer));
+            values.writeFields(answer);
         }
     }
 
@@ -249,40 +239,6 @@ public final class ReadRequests {
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             KeyStateRecord.decodeValue(components.getSchema().getStreams().get(streamId), stored[0])
                     .writeMutableFields(answer);
-        }
-    }
-
-    /** {@code plainCount} is the number of skipped outcomes if the client ignores timelines, and otherwise 0. */
-    private record FeedRead(byte[][] keys, PartitionLineage lineage, int streamId, long plainCount)
-            implements PreparedRead {
-        @Override
-        public byte[][] getRecordKeys() {
-            return keys;
-        }
-
-        @Override
-        public boolean isSecondaryKey() {
-            return false;
-        }
-
-        @Override
-        public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
-            List<byte[]> page = new ArrayList<>();
-            int pageBytes = 0;
-            // The loss may have been applied while the read waited. The client's next request is then refused.
-            boolean isAmbiguous = plainCount > lineage.getMaxUnambiguousCount(streamId);
-            for (byte[] value : isAmbiguous ? new byte[0][] : stored) {
-                // Clients merge the pages of partitions by time, so a page ends where log time was set back.
-                if (value == null
-                        || pageBytes >= MAX_FEED_PAGE_BYTES
-                        || (!page.isEmpty() && OutcomeRecord.getTime(value) < OutcomeRecord.getTime(page.getLast()))) {
-                    break;
-                }
-                page.add(value);
-                pageBytes += value.length;
-            }
-            answer.writeList(page, OutcomeRecord::writeOutcome);
-            lineage.writeOutcomeCounts(streamId, answer);
         }
     }
 }

@@ -74,7 +74,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         components.windows().restoreCheckpoint(metadata);
         components.progress().restoreCheckpoint(metadata);
         components.digest().restoreCheckpoint(metadata, isReleased);
-        components.feed().restoreCheckpoint(metadata);
+        components.feed().restoreCheckpoint(metadata, isReleased);
         components.stateUpdates().restoreCheckpoint(metadata);
         components.restoreGuard().restoreCheckpoint(metadata);
         components.inbox().restoreCheckpoint(metadata);

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -52,18 +53,22 @@ public final class KeyStateUpdates {
         }
     }
 
-    /** Consumes the snapshot of {@code command}, and returns the current value of the state record {@code key}. */
-    public byte[] resolveSnapshot(byte[] key, ByteReader command) {
+    /** Consumes the snapshot of {@code command}, and returns the current value of the state of the key of {@code body}. */
+    public byte[] resolveSnapshot(DecisionBody body, ByteReader command) {
         int kind = command.readByte();
         if (kind == NO_SNAPSHOT) {
             return KeyStateRecord.EMPTY;
         }
         long snapshotOffset = command.readVarLong();
+        byte[] state = kind == OFFSET_ONLY ? KeyStateRecord.EMPTY : command.readSizedBytes();
+        if (updatesByKey.isEmpty()) {
+            return state;
+        }
         Iterator<Update> oldestFirst = updatesByKey.values().iterator();
         while (oldestFirst.hasNext() && oldestFirst.next().offset() <= snapshotOffset) {
             oldestFirst.remove();
         }
-        return kind == OFFSET_ONLY ? KeyStateRecord.EMPTY : resolveValue(key, command.readSizedBytes());
+        return kind == OFFSET_ONLY ? state : resolveValue(body.createStateKey(), state);
     }
 
     /** Returns the current value of a record that had {@code snapshotValue} in the snapshot that was resolved last. */

@@ -35,7 +35,7 @@ public record PartitionComponents(
                 inputLog,
                 new Outbox(partition, partitionCount, schema.getRevision(), records::putLocalRecord),
                 new Inbox(partition, partitionCount, windows),
-                new OutcomeFeed(schema.getStreams().size()),
+                new OutcomeFeed(schema.getStreams().size(), records),
                 new KeyStateUpdates(),
                 new RestoreGuard(),
                 new PartitionLineage());

@@ -1,0 +1,54 @@
+package com.nivaro.velocity.processor.format;
+
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values of feed records. That of a decision on an event or a key is its {@link OutcomeRecord}. That of a guarded
+ * append is a {@code u8} version, the event's sized record key and its value, and expires with the event. Each directly
+ * follows the record that it repeats, so the history store keeps only its number.
+ *
+ * <p>A <em>span</em> record never expires. It says that an aligned range of 2^level outcomes are all of guarded appends,
+ * and holds a {@code u8} version and a {@code var} upper bound of their event times. A reader so skips any number of
+ * expired outcomes in a logarithmic number of requests.
+ */
+public final class FeedRecord {
+    public static final int MIN_SPAN_LEVEL = 12;
+    public static final int MAX_SPAN_LEVEL = 40;
+    private static final int EVENT_VERSION = 4;
+    private static final int SPAN_VERSION = 6;
+
+    private FeedRecord() {}
+
+    /** Writes what precedes the event's value, given its record key from {@code start} to {@code end}. */
+    public static ByteWriter writeEventPrefix(byte[] array, int start, int end, ByteWriter value) {
+        return value.writeByte(EVENT_VERSION).writeVarLong(end - start).writeBytes(array, start, end - start);
+    }
+
+    /** Returns the {@link OutcomeRecord}, or null if it has expired. */
+    public static byte @Nullable [] findOutcome(StreamDefinition stream, byte @Nullable [] value, long horizonTime) {
+        if (value == null || value.length == 0 || value[0] != EVENT_VERSION) {
+            return value;
+        }
+        ByteReader reader = new ByteReader(value, 1, value.length - 1);
+        byte[] eventKey = reader.readSizedBytes();
+        EventRecord event = EventRecord.findRetained(stream, reader.readBytes(reader.getRemaining()), horizonTime);
+        return event == null ? null : event.findOutcome(eventKey);
+    }
+
+    /** Returns the key of the span that contains outcome {@code index}: a feed key with a negative number. */
+    public static byte[] createSpanKey(int streamId, int level, long index) {
+        return RecordKeys.createFeedKey(streamId, ~(index >>> level << 6 | level));
+    }
+
+    public static byte[] encodeSpan(long latestTime) {
+        return new ByteWriter().writeByte(SPAN_VERSION).writeVarLong(latestTime).toByteArray();
+    }
+
+    public static long getLatestTime(byte[] span) {
+        return FormatVersions.readVersion(new ByteReader(span), SPAN_VERSION, "feed span")
+                .readVarLong();
+    }
+}

@@ -1,0 +1,146 @@
+package com.nivaro.velocity.processor.request;
+
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.FeedRecord;
+import com.nivaro.velocity.processor.format.OutcomeRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.state.PartitionComponents;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A page of a partition's outcome feed. A plain client, as of release 0.1.0, only counts the outcomes that it receives, so
+ * it is refused where it would miscount: after accepted data loss, and at an outcome that has expired.
+ */
+final class FeedRead implements PreparedRead {
+    /** A page ends with the outcome that takes it to this size. */
+    private static final int MAX_PAGE_BYTES = 1024 * 1024;
+
+    private final PartitionComponents components;
+    private final int streamId;
+    private final long skipCount;
+    private final int limit;
+    private final boolean isPlainClient;
+
+    /** The keys of {@link #limit} outcomes, then those of the spans that contain the first, by rising level. */
+    private final byte[][] keys;
+
+    FeedRead(PartitionComponents components, int streamId, long skipCount, int limit, boolean isPlainClient) {
+        this.components = components;
+        this.streamId = streamId;
+        this.skipCount = skipCount;
+        this.limit = limit;
+        this.isPlainClient = isPlainClient;
+        int highestLevel = Math.min(
+                FeedRecord.MAX_SPAN_LEVEL,
+                Long.SIZE - Long.numberOfLeadingZeros(components.feed().getCount(streamId)) - 1);
+        int spanCount = isPlainClient || !getStream().hasRetention()
+                ? 0
+                : Math.max(0, highestLevel - FeedRecord.MIN_SPAN_LEVEL + 1);
+        keys = new byte[limit + spanCount][];
+        Arrays.setAll(
+                keys,
+                index -> index < limit
+                        ? RecordKeys.createFeedKey(streamId, skipCount + index)
+                        : FeedRecord.createSpanKey(streamId, getSpanLevel(index), skipCount));
+    }
+
+    /** Returns why a plain client cannot continue after accepted data loss, or null. */
+    @Nullable
+    VelocityException findForkRefusal() {
+        return isPlainClient && skipCount > components.lineage().getMaxUnambiguousCount(streamId)
+                ? new VelocityException(
+                        ErrorCode.INVALID_TOKEN,
+                        "the cluster has accepted data loss, after which this client could skip outcomes; upgrade it, and keep its cursor")
+                : null;
+    }
+
+    @Override
+    public byte[][] getRecordKeys() {
+        return keys;
+    }
+
+    @Override
+    public boolean isSecondaryKey() {
+        return false;
+    }
+
+    @Override
+    public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
+        return isPlainClient && isDecided(0) && findOutcome(stored[0], asOf) == null
+                ? new VelocityException(
+                        ErrorCode.INVALID_TOKEN,
+                        "the next outcome has expired with its event, and this client cannot skip it; upgrade it, and keep its cursor")
+                : findForkRefusal();
+    }
+
+    @Override
+    public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
+        List<byte[]> page = new ArrayList<>();
+        List<Long> expiredCounts = new ArrayList<>();
+        int pageBytes = 0;
+        long expiredCount = countExpiredInSpan(stored, asOf);
+        // The loss may have been applied while the read waited.
+        int endIndex = findForkRefusal() == null ? limit : 0;
+        for (long index = expiredCount; index < endIndex && isDecided(index) && pageBytes < MAX_PAGE_BYTES; index++) {
+            byte[] outcome = findOutcome(stored[(int) index], asOf);
+            if (outcome == null && !isPlainClient && getStream().hasRetention()) {
+                expiredCount++;
+                continue;
+            }
+            // Clients merge the pages of partitions by time, so a page ends where log time was set back.
+            if (outcome == null
+                    || (!page.isEmpty() && OutcomeRecord.getTime(outcome) < OutcomeRecord.getTime(page.getLast()))) {
+                break;
+            }
+            page.add(outcome);
+            pageBytes += outcome.length;
+            expiredCounts.add(expiredCount);
+        }
+        answer.writeList(page, OutcomeRecord::writeOutcome);
+        components.lineage().writeOutcomeCounts(streamId, answer);
+        if (expiredCount > 0) {
+            expiredCounts.forEach(answer::writeVarLong);
+            answer.writeVarLong(expiredCount);
+        }
+    }
+
+    /** Returns how many outcomes from the first are in a span that has expired. */
+    private long countExpiredInSpan(byte[] @Nullable [] stored, long asOf) {
+        for (int index = keys.length - 1; index >= limit; index--) {
+            byte[] span = stored[index];
+            if (span != null
+                    && isDecided(0)
+                    && getStream().isExpired(FeedRecord.getLatestTime(span), getHorizonTime(asOf))) {
+                long spanLength = 1L << getSpanLevel(index);
+                return spanLength - (skipCount & (spanLength - 1));
+            }
+        }
+        return 0;
+    }
+
+    private boolean isDecided(long index) {
+        return index < components.feed().getCount(streamId) - skipCount;
+    }
+
+    private byte @Nullable [] findOutcome(byte @Nullable [] value, long asOf) {
+        return FeedRecord.findOutcome(getStream(), value, getHorizonTime(asOf));
+    }
+
+    private int getSpanLevel(int keyIndex) {
+        return FeedRecord.MIN_SPAN_LEVEL + keyIndex - limit;
+    }
+
+    private long getHorizonTime(long asOf) {
+        return components.progress().getHorizon().getTime(asOf);
+    }
+
+    private StreamDefinition getStream() {
+        return components.getSchema().getStreams().get(streamId);
+    }
+}

@@ -1,0 +1,126 @@
+package com.nivaro.velocity.processor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Timeline;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** The outcome of a guarded append expires with its event, and readers of the feed skip it. */
+class FeedExpiryTest {
+    private static final long NOW = 1_800_000_000_000L;
+    private static final long RETENTION_MILLIS = 10_000;
+    private static final Schema SCHEMA = Schema.parse("""
+            streams:
+              charges:
+                retention: 10s
+                fields: {card: string}
+                primary_key: card
+                decisions:
+                  authorize: {target: append}
+                  touch: {target: key}
+            """, "s.yaml");
+
+    private final Requests requests = new Requests(SCHEMA, 0);
+    private final TestReplica replica = new TestReplica(SCHEMA, 0, 1, 1);
+    private int requestCount;
+
+    @AfterEach
+    void closeReplica() {
+        replica.close();
+    }
+
+    @Test
+    void listsExactlyTheRetainedOutcomesFromEveryCursorInFewRequests() {
+        List<Long> expectedOffsets = new ArrayList<>();
+        expectedOffsets.add(addPermanentOutcome());
+        addGuardedAppends(40_000, NOW - 1);
+        expectedOffsets.add(addPermanentOutcome());
+        addGuardedAppends(5, NOW - 1);
+        replica.takeCheckpoint();
+        replica.restartReplica(2);
+        addGuardedAppends(10_000, NOW - 1);
+        expectedOffsets.add(addGuardedAppends(1, NOW));
+        addGuardedAppends(4000, NOW - 1);
+
+        for (long skipCount : new long[] {0, 1, 4095, 4096, 20_000, 40_001, 40_002, 50_008}) {
+            requestCount = 0;
+            // An outcome's offset is its number plus 1, since the log has no other command.
+            assertThat(readOffsets(skipCount, NOW + RETENTION_MILLIS - 1))
+                    .isEqualTo(expectedOffsets.stream()
+                            .filter(offset -> offset > skipCount)
+                            .toList());
+            assertThat(requestCount).as("211 requests without spans").isLessThan(90);
+        }
+        assertThat(readOffsets(0, NOW)).hasSize(54_008);
+    }
+
+    @Test
+    void refusesAPlainClientOnlyAtAnExpiredOutcome() {
+        addPermanentOutcome();
+        addGuardedAppends(1, NOW);
+        addPermanentOutcome();
+        long expiryTime = NOW + RETENTION_MILLIS;
+        assertThat(readPlainPage(0, expiryTime - 1)).isEqualTo(3);
+        assertThat(readPlainPage(0, expiryTime)).isEqualTo(1);
+        assertThatThrownBy(() -> readPlainPage(1, expiryTime))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN)
+                .hasMessageContaining("upgrade");
+        assertThat(readPlainPage(2, expiryTime)).isEqualTo(1);
+        assertThat(readPlainPage(3, expiryTime)).isZero();
+    }
+
+    private int readPlainPage(long skipCount, long asOf) {
+        return replica.executeRead(FrameType.READ_OUTCOME_FEED, requests.encodeFeedRead(skipCount, 10), asOf)
+                .readCount();
+    }
+
+    private List<Long> readOffsets(long firstSkipCount, long asOf) {
+        List<Long> offsets = new ArrayList<>();
+        for (long skipCount = firstSkipCount; ; requestCount++) {
+            ByteWriter request = new ByteWriter().writeBytes(requests.encodeFeedRead(skipCount, 256));
+            ByteReader answer = replica.executeRead(
+                    FrameType.READ_OUTCOME_FEED, request.writeBoolean(true).toByteArray(), asOf);
+            List<Answers.Outcome> page = answer.readList(reader -> Answers.readOutcome(reader, requests.getStream()));
+            Timeline.readList(answer, new UUID(1, 1));
+            for (int index = 0; index < page.size(); index++) {
+                offsets.add(page.get(index).position().offset());
+                long expiredCount = answer.hasRemaining() ? answer.readVarLong() : 0;
+                assertThat(offsets.getLast()).isEqualTo(skipCount + expiredCount + index + 1);
+            }
+            long consumedCount = page.size() + (answer.hasRemaining() ? answer.readVarLong() : 0);
+            if (consumedCount == 0) {
+                return offsets;
+            }
+            skipCount += consumedCount;
+        }
+    }
+
+    private long addPermanentOutcome() {
+        String idempotencyKey = "k" + replica.getState().getOffset();
+        replica.executeWrite(
+                FrameType.DECIDE, requests.encodeDecision("touch", idempotencyKey, "c", null, Map.of()), NOW);
+        return replica.getState().getOffset();
+    }
+
+    private long addGuardedAppends(int count, long time) {
+        for (int index = 0; index < count; index++) {
+            String id = "e" + replica.getState().getOffset();
+            replica.executeWrite(
+                    FrameType.APPEND,
+                    requests.encodeGuardedAppend(id, "c", time, Map.of(), "authorize", Map.of()),
+                    NOW);
+        }
+        return replica.getState().getOffset();
+    }
+}

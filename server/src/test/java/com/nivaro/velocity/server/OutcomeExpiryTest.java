@@ -1,0 +1,89 @@
+package com.nivaro.velocity.server;
+
+import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.OutcomePage;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.VelocityClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A consumer of the feed passes the outcomes that have expired with their events. */
+class OutcomeExpiryTest {
+    private static final String STREAM = "transactions";
+    private static final long RETENTION_MILLIS = Duration.ofDays(1).toMillis();
+    private static final long LIFETIME_MILLIS = 5000;
+
+    @Test
+    void continuesEveryCursorAfterTheExpiredOutcomes(@TempDir Path directory) throws IOException {
+        try (InProcessCluster cluster = new InProcessCluster(directory, "")) {
+            Files.writeString(directory.resolve("schema.yaml"), """
+                    streams:
+                      transactions:
+                        retention: 1d
+                        fields: {card: string}
+                        primary_key: card
+                        decisions: {authorize: {target: append}}
+                    """);
+            cluster.startAllNodes();
+            try (VelocityClient client = cluster.connectClient()) {
+                appendEvents(client, "kept1-", 1, System.currentTimeMillis());
+                long expiringTime = System.currentTimeMillis() - RETENTION_MILLIS + LIFETIME_MILLIS;
+                appendEvents(client, "early-", 600, expiringTime);
+                appendEvents(client, "kept2-", 2, System.currentTimeMillis());
+                appendEvents(client, "late-", 600, expiringTime);
+                String earlyCursor = client.readOutcomes(STREAM, null, 5, ReadOptions.DEFAULTS)
+                        .cursor();
+                client.checkpoint();
+                waitUntil(
+                        "the events have expired",
+                        () -> client.readEvent(STREAM, "c1", "late-0", ReadOptions.DEFAULTS)
+                                        .event()
+                                == null);
+
+                List<String> eventIds = new ArrayList<>();
+                String endCursor = readToEnd(client, null, eventIds);
+                assertThat(eventIds).containsExactlyInAnyOrder("kept1-0", "kept2-0", "kept2-1");
+                eventIds.clear();
+                assertThat(readToEnd(client, earlyCursor, eventIds)).isEqualTo(endCursor);
+                assertThat(eventIds).containsExactlyInAnyOrder("kept2-0", "kept2-1");
+
+                appendEvents(client, "new-", 1, System.currentTimeMillis());
+                eventIds.clear();
+                readToEnd(client, endCursor, eventIds);
+                assertThat(eventIds).containsExactly("new-0");
+            }
+        }
+    }
+
+    private static String readToEnd(VelocityClient client, @Nullable String cursor, List<String> eventIds) {
+        OutcomePage page = client.readOutcomes(STREAM, cursor, 1, ReadOptions.DEFAULTS);
+        page.outcomes().stream().map(DecisionResult::eventId).forEach(eventIds::add);
+        return page.outcomes().isEmpty() ? page.cursor() : readToEnd(client, page.cursor(), eventIds);
+    }
+
+    private static void appendEvents(VelocityClient client, String idPrefix, int count, long time) {
+        List<CompletableFuture<AppendResult>> results = IntStream.range(0, count)
+                .mapToObj(index -> client.appendAsync(
+                        STREAM,
+                        Event.withId(idPrefix + index)
+                                .withTime(time)
+                                .with("card", "c1")
+                                .withDecision("authorize")))
+                .toList();
+        results.forEach(CompletableFuture::join);
+    }
+}
