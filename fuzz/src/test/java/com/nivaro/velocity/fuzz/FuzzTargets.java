@@ -18,6 +18,9 @@ import com.nivaro.velocity.simulator.cluster.PeerFrameTarget;
 import com.nivaro.velocity.storage.backup.BackupCatalogTarget;
 import com.nivaro.velocity.storage.checkpoint.CheckpointTransferTarget;
 import com.nivaro.velocity.storage.checkpoint.ManifestTarget;
+import com.nivaro.velocity.storage.history.segment.SegmentRecordTarget;
+import com.nivaro.velocity.storage.history.segment.SegmentStateTarget;
+import com.nivaro.velocity.storage.history.segment.block.SegmentPageTarget;
 import com.nivaro.velocity.storage.wal.WalRecoveryTarget;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
@@ -42,6 +45,9 @@ public final class FuzzTargets {
             "Response",
             "SchemaChange",
             "SchemaText",
+            "SegmentPage",
+            "SegmentRecord",
+            "SegmentState",
             "Token",
             "UnroutedRequest",
             "WalRecovery",
@@ -89,6 +95,9 @@ public final class FuzzTargets {
             case "Response" -> new ResponseTarget();
             case "SchemaChange" -> new SchemaChangeTarget();
             case "SchemaText" -> new SchemaTextTarget();
+            case "SegmentPage" -> new SegmentPageTarget(directory);
+            case "SegmentRecord" -> new SegmentRecordTarget(directory);
+            case "SegmentState" -> new SegmentStateTarget(directory);
             case "Token" -> new TokenTarget();
             case "UnroutedRequest" -> new UnroutedRequestTarget();
             case "WalRecovery" -> new WalRecoveryTarget(directory);

@@ -99,6 +99,8 @@ final class KeyLists {
             return resident.findKey(primaryKey);
         }
         int ordinal = context.dictionaryFiles().findOrdinal(dictionary, primaryKey, StoreContext.UNLIMITED);
-        return ordinal < 0 ? KeyEntry.ABSENT : new KeyEntry(ordinal, loadHeads(StoreContext.UNLIMITED)[ordinal]);
+        return ordinal == Dictionary.NO_ORDINAL
+                ? KeyEntry.ABSENT
+                : new KeyEntry(ordinal, loadHeads(StoreContext.UNLIMITED)[ordinal]);
     }
 }

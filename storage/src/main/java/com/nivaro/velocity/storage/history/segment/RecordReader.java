@@ -45,14 +45,9 @@ final class RecordReader {
     /** Visits the first versions of events from {@code fromOffset}, and returns whether the visitor asks for more. */
     boolean scanEvents(Segment segment, long fromOffset, RecordVisitor visitor) throws IOException {
         int firstPage = 0;
-        if (fromOffset > segment.startOffset() && segment.file().getEndPage() > 0) {
-            firstPage = BlockSearch.findBlock(
-                            context.blocks(),
-                            segment.file(),
-                            fromOffset,
-                            segment.startOffset(),
-                            segment.endOffset(),
-                            Block::sortKey)
+        if (fromOffset > segment.startOffset()) {
+            var range = new BlockSearch.Range(0, segment.pageCount(), segment.startOffset(), segment.endOffset());
+            firstPage = BlockSearch.findBlock(context.blocks(), segment.file(), range, fromOffset, Block::sortKey)
                     .pageIndex();
         }
         return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (address, group) -> {

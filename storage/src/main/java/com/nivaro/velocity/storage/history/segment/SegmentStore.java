@@ -107,6 +107,7 @@ public final class SegmentStore implements Closeable {
     public void publish(SegmentState state) {
         published = state;
         context.blocks().retainFiles(state.listBlockFiles());
+        context.dictionaries().releaseIdleTexts();
     }
 
     /** Reads the dictionaries that the next append would read. Until then, a lookup reads its few texts from the files. */
@@ -163,9 +164,6 @@ public final class SegmentStore implements Closeable {
         Segment segment = state.findSegment(segmentId);
         if (segment != null) {
             readUnlessDropped(state, segment, true, records -> records.scanSegment(segment, visitor, pacer));
-        }
-        if (segment != null && segment.kind() == SegmentKind.EVENTS) {
-            context.dictionaries().releaseScannedTexts();
         }
     }
 

@@ -51,10 +51,9 @@ final class SegmentWriter {
     void addRecord(
             long fingerprint, byte[] key, int keyOffset, int keyLength, byte[] value, int valueOffset, int valueLength)
             throws IOException {
-        long offset = kind == SegmentKind.EVENTS
-                ? parser.peekEventOffset(value, valueOffset, valueLength)
-                : RecordParser.NO_OFFSET;
-        boolean isFirstVersion = offset >= endOffset;
+        boolean hasHeader = kind == SegmentKind.EVENTS || kind == SegmentKind.ANSWERS;
+        long offset = hasHeader ? parser.readHeader(value, valueOffset, valueLength) : RecordParser.NO_OFFSET;
+        boolean isFirstVersion = kind == SegmentKind.EVENTS && offset >= endOffset;
         // An id can be used again after it has expired, and the new event must follow the versions of the old one.
         if (lastRows.isFull()
                 || (isFirstVersion
@@ -74,7 +73,7 @@ final class SegmentWriter {
         if (kind == SegmentKind.EVENTS && lastRows == otherRows) {
             laterVersionFilter.set((int) fingerprint & FILTER_MASK);
         }
-        if (kind == SegmentKind.EVENTS || kind == SegmentKind.ANSWERS) {
+        if (hasHeader) {
             highestTime = Math.max(highestTime, parser.getExpiryTime());
         } else if (kind == SegmentKind.OUTBOX) {
             highestTime = Math.max(

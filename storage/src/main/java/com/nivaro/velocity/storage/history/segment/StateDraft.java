@@ -95,9 +95,9 @@ final class StateDraft implements Closeable {
             return resident;
         }
         DictionaryState state = getDictionary(id);
-        int[] heads = new KeyLists(context, state, segments.values()).loadHeads(pacer);
+        KeyLists lists = new KeyLists(context, state, segments.values());
         return context.dictionaries()
-                .loadDictionary(state, heads, context.saltSource().nextLong(), pacer);
+                .loadDictionary(state, lists::loadHeads, context.saltSource().nextLong(), pacer);
     }
 
     void sealSegment(Segment segment) throws IOException {
@@ -122,7 +122,14 @@ final class StateDraft implements Closeable {
 
     /** Removes segments, and the dictionaries that only they use. */
     void dropSegments(Predicate<Segment> shouldDrop) {
-        segments.values().removeIf(shouldDrop);
+        for (Segment segment : List.copyOf(segments.values())) {
+            if (shouldDrop.test(segment)) {
+                segments.remove(segment.id());
+                dictionaries.computeIfPresent(
+                        segment.dictionaryId(),
+                        (_, state) -> state.isRetired() ? state : state.withPhase(DictionaryState.Phase.EXPIRING));
+            }
+        }
         dictionaries
                 .keySet()
                 .retainAll(segments.values().stream().map(Segment::dictionaryId).collect(Collectors.toSet()));
@@ -170,7 +177,9 @@ final class StateDraft implements Closeable {
         int firstBlockNumber = 0;
         if (kind == SegmentKind.EVENTS) {
             Segment last = findLastSegment(kind, streamId);
-            if (last != null && canContinueDictionary(last)) {
+            if (last != null
+                    && getDictionary(last.dictionaryId()).phase() == DictionaryState.Phase.OPEN
+                    && last.getEndBlockNumber() < MAX_BLOCK_NUMBER) {
                 dictionaryId = last.dictionaryId();
                 firstBlockNumber = last.getEndBlockNumber();
             } else {
@@ -184,18 +193,6 @@ final class StateDraft implements Closeable {
                 file, kind, streamId, false, 0, 0, logTime, logTime, offset, offset, dictionaryId, firstBlockNumber);
         putSegment(segment);
         return segment;
-    }
-
-    /** A dictionary that has lost a segment is not continued, so that expired keys go with the last of its other segments. */
-    private boolean canContinueDictionary(Segment last) {
-        int blockNumber = 0;
-        for (Segment segment : segments.values()) {
-            if (segment.dictionaryId() == last.dictionaryId()) {
-                blockNumber =
-                        segment.firstBlockNumber() == blockNumber ? segment.getEndBlockNumber() : MAX_BLOCK_NUMBER;
-            }
-        }
-        return !isRetired(last) && blockNumber < MAX_BLOCK_NUMBER && last.endOffset() == getEndOffset(last.streamId());
     }
 
     private long replaceDictionary(int streamId) throws IOException {

@@ -11,19 +11,20 @@ public final class BlockSearch {
         long computeEndKey(Block block);
     }
 
+    /** The pages from {@code startPage} to below {@code endPage}, whose keys are from {@code startKey} to {@code endKey}. */
+    public record Range(int startPage, int endPage, long startKey, long endKey) {}
+
     private BlockSearch() {}
 
     /**
-     * Returns the last block whose sort key is at most {@code key}, or the first block. The file is not empty, and its
-     * keys are from {@code startKey} to {@code endKey}.
+     * Returns the last block of {@code range} whose sort key is at most {@code key}. The first one must be such a block.
      */
-    public static Block findBlock(
-            BlockReader reader, BlockFile file, long key, long startKey, long endKey, EndKeyFunction endKeys)
+    public static Block findBlock(BlockReader reader, BlockFile file, Range range, long key, EndKeyFunction endKeys)
             throws IOException {
-        int lowPage = 0;
-        int highPage = file.getEndPage();
-        long lowKey = startKey;
-        long highKey = endKey;
+        int lowPage = range.startPage;
+        int highPage = Math.min(range.endPage, file.getEndPage());
+        long lowKey = range.startKey;
+        long highKey = range.endKey;
         Block candidate = null;
         for (int step = 0; lowPage < highPage; step++) {
             double fraction = step < MAX_INTERPOLATION_STEPS && highKey > lowKey
@@ -43,6 +44,9 @@ public final class BlockSearch {
                 break;
             }
         }
-        return candidate == null ? reader.readBlock(file, 0) : candidate;
+        if (candidate == null) {
+            throw reader.createDamageError(file, range.startPage, "no block has key=" + key);
+        }
+        return candidate;
     }
 }

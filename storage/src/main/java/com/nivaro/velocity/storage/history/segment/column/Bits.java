@@ -18,13 +18,16 @@ final class Bits {
     }
 
     static long getField(byte[] array, int offset, long bitIndex, int width) {
+        if (width == 0) {
+            return 0;
+        }
         int byteIndex = offset + (int) (bitIndex >>> 3);
         int shift = (int) bitIndex & 7;
         long word = LittleEndian.getLong(array, byteIndex) >>> shift;
         if (shift + width > Long.SIZE) {
             word |= (long) array[byteIndex + Long.BYTES] << -shift;
         }
-        return width == 0 ? 0 : word & (-1L >>> -width);
+        return word & (-1L >>> -width);
     }
 
     static boolean isSet(byte[] array, int offset, int bitIndex) {

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.storage.history.segment.column;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** The buffered values of one column, which it encodes for one group of rows after another. */
@@ -32,12 +31,7 @@ final class ColumnEncoder extends ValueList {
 
     /** Chooses the encoding for the next group, and returns its size without the id, or 0 if the column is not in it. */
     int measureGroup(int firstRow, int rowCount) {
-        int endRow = firstRow + rowCount;
-        end = Math.min(count, start + rowCount);
-        if (end > start && rows[end - 1] >= endRow) {
-            int index = Arrays.binarySearch(rows, start, end, endRow);
-            end = index < 0 ? -index - 1 : index;
-        }
+        end = countValuesBefore(firstRow + rowCount);
         if (end == start) {
             return 0;
         }
@@ -57,7 +51,7 @@ final class ColumnEncoder extends ValueList {
         if (isSparse) {
             int offset = Bits.reserveBitmap(rowCount, output);
             for (int index = start; index < end; index++) {
-                Bits.setBit(output.getArray(), offset, rows[index] - firstRow);
+                Bits.setBit(output.getArray(), offset, getRow(index) - firstRow);
             }
         }
         if (strings == null) {

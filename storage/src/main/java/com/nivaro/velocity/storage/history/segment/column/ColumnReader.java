@@ -58,6 +58,9 @@ public final class ColumnReader {
     }
 
     public long getNumber(int row) {
+        if (flags == 0) {
+            return base + Bits.getField(array, fieldsOffset, (long) row * width, width);
+        }
         requireValue(row, false);
         return decodeNumber(getValueIndex(row));
     }

@@ -79,7 +79,7 @@ public final class RowBuffer {
     /** Removes the values of the current row. */
     public void discardRow() {
         for (ValueList list : lists) {
-            list.removeRow(rowCount);
+            list.removeRows(rowCount);
         }
     }
 
@@ -121,7 +121,7 @@ public final class RowBuffer {
 
     public void clearRows() {
         for (ValueList list : lists) {
-            list.count = 0;
+            list.removeRows(0);
         }
         data.clear();
         rowCount = 0;

@@ -4,18 +4,22 @@ import java.util.Arrays;
 
 /** At most one value for each row, in row order. */
 public class ValueList {
-    private static final int INITIAL_CAPACITY = 16;
+    private static final int INITIAL_CAPACITY = 8;
+    private static final int NO_GAP = Integer.MAX_VALUE;
 
-    int[] rows = new int[INITIAL_CAPACITY];
     long[] values = new long[INITIAL_CAPACITY];
     int count;
 
+    /** Before this index, a value's row equals its index and is not in {@link #rows}. */
+    private int firstGapIndex = NO_GAP;
+
+    private int[] rows = {};
+
     public final void addValue(int row, long value) {
         int index = count;
-        if (index == rows.length) {
-            growArrays();
+        if (row != index || index >= values.length) {
+            prepareIndex(index, row);
         }
-        rows[index] = row;
         values[index] = value;
         count = index + 1;
     }
@@ -25,25 +29,45 @@ public class ValueList {
     }
 
     public final int getRow(int index) {
-        return rows[index];
+        return index < firstGapIndex ? index : rows[index];
     }
 
     public final long getValue(int index) {
         return values[index];
     }
 
-    public final void setValue(int index, long value) {
-        values[index] = value;
+    /** Returns the values by index. The array is valid until a value is added. */
+    public final long[] getValues() {
+        return values;
     }
 
-    final void removeRow(int row) {
-        if (count > 0 && rows[count - 1] == row) {
-            count--;
+    /** Returns the number of values in the rows before {@code row}. */
+    final int countValuesBefore(int row) {
+        if (row <= firstGapIndex) {
+            return Math.min(row, count);
+        }
+        int index = Arrays.binarySearch(rows, firstGapIndex, count, row);
+        return index < 0 ? -index - 1 : index;
+    }
+
+    /** Removes the values of {@code row} and the rows after it. */
+    final void removeRows(int row) {
+        count = countValuesBefore(row);
+        if (count <= firstGapIndex) {
+            firstGapIndex = NO_GAP;
         }
     }
 
-    private void growArrays() {
-        rows = Arrays.copyOf(rows, 4 * count);
-        values = Arrays.copyOf(values, 4 * count);
+    private void prepareIndex(int index, int row) {
+        if (index == values.length) {
+            values = Arrays.copyOf(values, 4 * index);
+        }
+        if (row != index) {
+            if (rows.length < values.length) {
+                rows = Arrays.copyOf(rows, values.length);
+            }
+            firstGapIndex = Math.min(firstGapIndex, index);
+            rows[index] = row;
+        }
     }
 }

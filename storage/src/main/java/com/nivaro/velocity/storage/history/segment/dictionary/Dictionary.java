@@ -11,6 +11,7 @@ import java.util.Map;
  */
 public final class Dictionary {
     public static final int NO_BLOCK = -1;
+    public static final int NO_ORDINAL = -1;
     public static final int MAX_TEXT_BYTES = 1024;
 
     /** The average size of an entry's slots and its index by ordinal. */
@@ -31,19 +32,20 @@ public final class Dictionary {
         table = new EntryTable(arena, hashSeed);
     }
 
-    /** Finds or adds each primary key in {@code references} to the padded {@code data}, and stores the handles of their entries. */
-    public void addKeys(byte[] data, long[] references, int count, int[] handles) {
+    /** Finds or adds each primary key in {@code references} to the padded {@code data}, and stores their handles and ordinals. */
+    public void addKeys(byte[] data, long[] references, int count, int[] handles, int[] ordinals) {
         computeHashes(data, references, count);
         for (int start = 0; start < count; start += EntryTable.BATCH_SIZE) {
-            findEntries(data, references, start, Math.min(count, start + EntryTable.BATCH_SIZE), handles, true);
+            findEntries(
+                    data, references, start, Math.min(count, start + EntryTable.BATCH_SIZE), handles, ordinals, true);
         }
     }
 
     /**
      * As {@link #addKeys}, for the values of a string field. A new value is added only if the field's values repeat and
-     * values have not used up their share of the memory. Otherwise its handle is 0.
+     * values have not used up their share of the memory. Otherwise its ordinal is {@link #NO_ORDINAL}.
      */
-    public void addValues(int columnId, byte[] data, long[] references, int count, int[] handles) {
+    public void addValues(int columnId, byte[] data, long[] references, int count, int[] handles, int[] ordinals) {
         computeHashes(data, references, count);
         RepetitionEstimator estimator = estimatorsByColumn.computeIfAbsent(columnId, _ -> new RepetitionEstimator());
         boolean isRepeating = estimator.addValues(hashes, count);
@@ -57,6 +59,7 @@ public final class Dictionary {
                     start,
                     end,
                     handles,
+                    ordinals,
                     isRepeating && valueBytes < maxValueBytes && !arena.isFull());
             int addedCount = arena.getEntryCount() - oldCount;
             estimator.addFoundCount(foundCount - addedCount);
@@ -70,10 +73,6 @@ public final class Dictionary {
         int handle =
                 table.findEntry(table.computeHash(padded, 0, primaryKey.length), padded, 0, primaryKey.length, false);
         return handle == 0 ? KeyEntry.ABSENT : new KeyEntry(arena.getOrdinal(handle), arena.getNewestBlock(handle));
-    }
-
-    public int getOrdinal(int handle) {
-        return arena.getOrdinal(handle);
     }
 
     public int getNewestBlock(int handle) {
@@ -116,7 +115,8 @@ public final class Dictionary {
     }
 
     /** Returns the number of texts that have an entry afterwards. */
-    private int findEntries(byte[] data, long[] references, int start, int end, int[] handles, boolean shouldAdd) {
+    private int findEntries(
+            byte[] data, long[] references, int start, int end, int[] handles, int[] ordinals, boolean shouldAdd) {
         table.ensureCapacity(arena.getEntryCount() + end - start);
         table.prefetchEntries(hashes, handles, start, end);
         int foundCount = 0;
@@ -127,6 +127,7 @@ public final class Dictionary {
                     RowBuffer.getOffset(references[index]),
                     RowBuffer.getLength(references[index]),
                     shouldAdd);
+            ordinals[index] = arena.getOrdinal(handles[index]);
             foundCount += Integer.signum(handles[index]);
         }
         return foundCount;

@@ -12,7 +12,9 @@ import com.nivaro.velocity.storage.history.segment.block.BlockSearch;
 import com.nivaro.velocity.storage.history.segment.block.BlockWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 
 /** Writes and reads the files of dictionaries. The sort key of a block is the ordinal of its first entry. Thread-safe. */
 public final class DictionaryFiles {
@@ -36,35 +38,29 @@ public final class DictionaryFiles {
         EntryArena arena = dictionary.arena;
         try (var writer = new BlockWriter(directory, state.texts(), pacer)) {
             ByteWriter text = new ByteWriter();
+            List<Landmark> landmarks = new ArrayList<>(state.landmarks());
+            int landmarkPage = (landmarks.isEmpty() ? Landmark.START : landmarks.getLast()).getNextPageIndex();
             for (int ordinal = state.entryCount(); ordinal < arena.getEntryCount(); ordinal++) {
                 text.clear();
                 arena.copyText(arena.getHandle(ordinal), text);
                 writer.appendItem(ordinal, text.getArray(), 0, text.getSize());
+                if (writer.getPageIndex() >= landmarkPage) {
+                    landmarks.add(new Landmark(writer.getPageIndex(), ordinal));
+                    landmarkPage = landmarks.getLast().getNextPageIndex();
+                }
             }
             BlockFile texts = writer.finishFile(shouldRetire);
             arena.publishEntries();
-            return new DictionaryState(
-                    state.streamId(),
-                    shouldRetire,
-                    arena.getEntryCount(),
-                    dictionary.getValueBytes(),
-                    texts,
-                    state.heads(),
-                    state.headsBlockNumber());
+            return state.withTexts(texts, landmarks, arena.getEntryCount(), dictionary.getValueBytes())
+                    .withPhase(shouldRetire ? DictionaryState.Phase.RETIRED : state.phase());
         }
     }
 
     /** Retires a dictionary whose texts are all in {@code state}. */
     public DictionaryState retireDictionary(DictionaryState state, Pacer pacer) throws IOException {
         try (var writer = new BlockWriter(directory, state.texts(), pacer)) {
-            return new DictionaryState(
-                    state.streamId(),
-                    true,
-                    state.entryCount(),
-                    state.valueBytes(),
-                    writer.finishFile(true),
-                    state.heads(),
-                    state.headsBlockNumber());
+            return state.withTexts(writer.finishFile(true), state.landmarks(), state.entryCount(), state.valueBytes())
+                    .withPhase(DictionaryState.Phase.RETIRED);
         }
     }
 
@@ -100,9 +96,9 @@ public final class DictionaryFiles {
         return heads;
     }
 
-    /** Returns the ordinal of {@code text}, or -1. It reads the whole file. */
+    /** Returns the ordinal of {@code text}, or {@link Dictionary#NO_ORDINAL}. It reads the whole file. */
     public int findOrdinal(DictionaryState state, byte[] text, Pacer pacer) throws IOException {
-        int[] found = {-1};
+        int[] found = {Dictionary.NO_ORDINAL};
         visitTexts(state, pacer, (ordinal, array, offset, length) -> {
             if (Arrays.equals(array, offset, offset + length, text, 0, text.length)) {
                 found[0] = ordinal;
@@ -125,11 +121,17 @@ public final class DictionaryFiles {
 
     /** Appends a text that is read from the file. */
     void copyText(DictionaryState state, int ordinal, ByteWriter output) throws IOException {
-        if (state.texts().getEndPage() == 0) {
-            throw reader.createDamageError(state.texts(), 0, "it lacks ordinal=" + ordinal);
+        Landmark low = Landmark.START;
+        Landmark high = new Landmark(state.texts().getEndPage(), state.entryCount());
+        for (Landmark landmark : state.landmarks()) {
+            if (landmark.ordinal() > ordinal) {
+                high = landmark;
+                break;
+            }
+            low = landmark;
         }
-        Block block = BlockSearch.findBlock(
-                reader, state.texts(), ordinal, 0, state.entryCount(), DictionaryFiles::computeEndOrdinal);
+        var range = new BlockSearch.Range(low.pageIndex(), high.pageIndex(), low.ordinal(), high.ordinal());
+        Block block = BlockSearch.findBlock(reader, state.texts(), range, ordinal, DictionaryFiles::computeEndOrdinal);
         ByteReader content = block.openContent();
         for (long skipped = block.sortKey(); skipped < ordinal; skipped++) {
             PackedText.skip(content);

@@ -4,12 +4,13 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.history.segment.block.BlockFile;
+import java.util.List;
 
 /**
  * The committed form of a dictionary, which consecutive segments of one stream share. Their blocks are numbered from 0
  * across these segments.
  *
- * @param isRetired whether no text is added any more
+ *
  * @param valueBytes the memory of the entries that are not primary keys
  * @param texts the texts by ordinal
  * @param heads a snapshot of each entry's newest block
@@ -17,12 +18,22 @@ import com.nivaro.velocity.storage.history.segment.block.BlockFile;
  */
 public record DictionaryState(
         int streamId,
-        boolean isRetired,
+        Phase phase,
         int entryCount,
         long valueBytes,
         BlockFile texts,
+        List<Landmark> landmarks,
         BlockFile heads,
         int headsBlockNumber) {
+    /** The order of the constants is stored. */
+    public enum Phase {
+        OPEN,
+        /** One of its segments has been dropped. No further one uses it, so that expired keys go with the last of the others. */
+        EXPIRING,
+        /** No text is added any more. */
+        RETIRED
+    }
+
     private static final String TEXTS_PREFIX = "dictionary";
     private static final String HEADS_PREFIX = "heads";
 
@@ -31,7 +42,14 @@ public record DictionaryState(
 
     public static DictionaryState createEmpty(int streamId, long id, long salt) {
         return new DictionaryState(
-                streamId, false, 0, 0, BlockFile.createEmpty(TEXTS_PREFIX, id, salt), createHeadsFile(id, salt), 0);
+                streamId,
+                Phase.OPEN,
+                0,
+                0,
+                BlockFile.createEmpty(TEXTS_PREFIX, id, salt),
+                List.of(),
+                createHeadsFile(id, salt),
+                0);
     }
 
     public static BlockFile createHeadsFile(long id, long salt) {
@@ -41,10 +59,11 @@ public record DictionaryState(
     public static DictionaryState read(ByteReader reader) {
         var state = new DictionaryState(
                 reader.readVarInt(),
-                reader.readBoolean(),
+                reader.readEnum(Phase.class),
                 reader.readVarInt(),
                 reader.readCounter(),
                 BlockFile.read(TEXTS_PREFIX, reader),
+                reader.readList(Landmark::read),
                 BlockFile.read(HEADS_PREFIX, reader),
                 reader.readVarInt());
         if (state.entryCount > MAX_ENTRY_COUNT) {
@@ -55,11 +74,15 @@ public record DictionaryState(
 
     public void write(ByteWriter writer) {
         texts.write(writer.writeVarLong(streamId)
-                .writeBoolean(isRetired)
+                .writeEnum(phase)
                 .writeVarLong(entryCount)
                 .writeVarLong(valueBytes));
-        heads.write(writer);
+        heads.write(writer.writeList(landmarks, Landmark::write));
         writer.writeVarLong(headsBlockNumber);
+    }
+
+    public boolean isRetired() {
+        return phase == Phase.RETIRED;
     }
 
     public long getId() {
@@ -76,6 +99,23 @@ public record DictionaryState(
     }
 
     public DictionaryState withHeads(BlockFile newHeads, int newBlockNumber) {
-        return new DictionaryState(streamId, isRetired, entryCount, valueBytes, texts, newHeads, newBlockNumber);
+        return new DictionaryState(streamId, phase, entryCount, valueBytes, texts, landmarks, newHeads, newBlockNumber);
+    }
+
+    public DictionaryState withPhase(Phase newPhase) {
+        return new DictionaryState(
+                streamId, newPhase, entryCount, valueBytes, texts, landmarks, heads, headsBlockNumber);
+    }
+
+    DictionaryState withTexts(BlockFile newTexts, List<Landmark> newLandmarks, int newEntryCount, long newValueBytes) {
+        return new DictionaryState(
+                streamId,
+                phase,
+                newEntryCount,
+                newValueBytes,
+                newTexts,
+                List.copyOf(newLandmarks),
+                heads,
+                headsBlockNumber);
     }
 }

@@ -16,6 +16,10 @@ final class EntryArena {
     private static final int HANDLE_SHIFT = 2;
     private static final int NEWEST_BLOCK_OFFSET = 4;
     private static final int TEXT_OFFSET = 8;
+    private static final int UUID_LAST_OFFSET = TEXT_OFFSET + 16;
+
+    /** Follow the last entry of a slice, for loads of whole words and for the prefetch at {@link #UUID_LAST_OFFSET}. */
+    private static final int SPARE_BYTES = 16;
 
     /** Leaves room for the keys of the rows that are buffered. */
     private static final int FULL_BYTES = PagedMemory.MAX_BYTES - (16 << 20);
@@ -33,6 +37,7 @@ final class EntryArena {
 
     EntryArena() {
         entries.ensureCapacity(usedBytes);
+        RawMemory.putInt(getAddress(0), Dictionary.NO_ORDINAL);
     }
 
     static int computeEntryBytes(int textLength) {
@@ -41,8 +46,8 @@ final class EntryArena {
 
     int addEntry(byte[] array, int offset, int length) {
         int entryBytes = computeEntryBytes(length);
-        // A word can be loaded at any byte of a text.
-        if ((usedBytes & (PagedMemory.SLICE_BYTES - 1)) + entryBytes + Long.BYTES > PagedMemory.SLICE_BYTES) {
+
+        if ((usedBytes & (PagedMemory.SLICE_BYTES - 1)) + entryBytes + SPARE_BYTES > PagedMemory.SLICE_BYTES) {
             usedBytes = (usedBytes + PagedMemory.SLICE_BYTES) & -PagedMemory.SLICE_BYTES;
         }
         entries.ensureCapacity(usedBytes + entryBytes);
@@ -77,6 +82,7 @@ final class EntryArena {
         return RawMemory.getInt(handlesByOrdinal.getAddress(ordinal * Integer.BYTES));
     }
 
+    /** Returns {@link Dictionary#NO_ORDINAL} for the handle 0. */
     int getOrdinal(int handle) {
         return RawMemory.getInt(getAddress(handle));
     }
@@ -117,10 +123,8 @@ final class EntryArena {
     void prefetchEntries(int[] handles, int start, int end) {
         int sink = 0;
         for (int index = start; index < end; index++) {
-            int offset = handles[index] << HANDLE_SHIFT;
-            sink += RawMemory.getByte(entries.getAddress(offset))
-                    + RawMemory.getByte(entries.getAddress(
-                            Math.min(offset + TEXT_OFFSET + 16, offset | (PagedMemory.SLICE_BYTES - 1))));
+            long address = getAddress(handles[index]);
+            sink += RawMemory.getByte(address) + RawMemory.getByte(address + UUID_LAST_OFFSET);
         }
         prefetchSink = sink;
     }

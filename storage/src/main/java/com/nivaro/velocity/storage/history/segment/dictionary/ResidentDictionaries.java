@@ -18,12 +18,18 @@ import org.jspecify.annotations.Nullable;
  * writing thread loads and releases the former; any thread may open a {@link TextSource}.
  */
 public final class ResidentDictionaries implements AutoCloseable {
+    /** Returns the newest block of each ordinal. */
+    public interface HeadsLoader {
+        int[] loadHeads(Pacer pacer) throws IOException;
+    }
+
     private record ScannedTexts(long dictionaryId, long salt, EntryArena arena) {}
 
     private final DictionaryFiles files;
     private final long maxBytes;
     private final Map<Long, Dictionary> dictionariesById = new ConcurrentHashMap<>();
     private final AtomicReference<@Nullable ScannedTexts> scanned = new AtomicReference<>();
+    private volatile boolean hasRecentScan;
     private volatile boolean isClosed;
 
     public ResidentDictionaries(DictionaryFiles files, long maxBytes) {
@@ -35,12 +41,18 @@ public final class ResidentDictionaries implements AutoCloseable {
         return dictionariesById.get(id);
     }
 
-    /** Reads the texts of {@code state}. {@code heads} has the newest block of each. */
-    public Dictionary loadDictionary(DictionaryState state, int[] heads, long hashSeed, Pacer pacer)
+    /** Reads the texts of {@code state}, and then their newest blocks. */
+    public Dictionary loadDictionary(DictionaryState state, HeadsLoader headsLoader, long hashSeed, Pacer pacer)
             throws IOException {
         EntryArena arena = files.readArena(state, pacer);
-        for (int ordinal = 0; ordinal < heads.length; ordinal++) {
-            arena.setNewestBlock(arena.getHandle(ordinal), heads[ordinal]);
+        try {
+            int[] heads = headsLoader.loadHeads(pacer);
+            for (int ordinal = 0; ordinal < heads.length; ordinal++) {
+                arena.setNewestBlock(arena.getHandle(ordinal), heads[ordinal]);
+            }
+        } catch (IOException | RuntimeException failure) {
+            arena.releaseReference();
+            throw failure;
         }
         Dictionary dictionary = new Dictionary(arena, hashSeed, state.valueBytes(), maxBytes / 2);
         dictionariesById.put(state.getId(), dictionary);
@@ -78,8 +90,9 @@ public final class ResidentDictionaries implements AutoCloseable {
         return new Texts(state, findArena(state));
     }
 
-    /** Returns a source in memory. Loaded texts stay until {@link #releaseScannedTexts} or the next load. */
+    /** Returns a source in memory. Loaded texts stay until they are released or replaced. */
     public TextSource loadTexts(DictionaryState state, Pacer pacer) throws IOException {
+        hasRecentScan = true;
         EntryArena arena = findArena(state);
         if (arena == null) {
             arena = files.readArena(state, pacer);
@@ -94,6 +107,14 @@ public final class ResidentDictionaries implements AutoCloseable {
 
     public void releaseScannedTexts() {
         replaceScannedTexts(null);
+    }
+
+    /** Releases the scanned texts unless a scan has started since the last call. */
+    public void releaseIdleTexts() {
+        if (!hasRecentScan) {
+            releaseScannedTexts();
+        }
+        hasRecentScan = false;
     }
 
     @Override

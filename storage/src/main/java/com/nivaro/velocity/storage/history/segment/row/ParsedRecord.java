@@ -17,6 +17,9 @@ final class ParsedRecord {
     /** The stream whose feed record can join this row, or a negative number. */
     int feedStreamId;
 
+    /** The size of the flags, time, epoch and offset, or 0 if the value lacks them. */
+    int headerLength;
+
     int flags;
     long time;
     long epoch;

@@ -22,13 +22,16 @@ public final class RecordParser {
     private final ParsedRecord record = new ParsedRecord();
     private long expiryTime;
 
-    /** Returns the log offset in the value of an event, or {@link #NO_OFFSET}. */
-    public long peekEventOffset(byte[] value, int valueOffset, int valueLength) {
+    /** Starts an event or an answer, before {@link #tryAddRow}. Returns the log offset, or {@link #NO_OFFSET}. */
+    public long readHeader(byte[] value, int valueOffset, int valueLength) {
+        record.headerLength = 0;
         try {
-            reader.wrap(value, valueOffset, valueLength).readByte();
-            reader.readVarLong();
-            reader.readVarLong();
-            return reader.readCounter();
+            record.flags = reader.wrap(value, valueOffset, valueLength).readByte();
+            record.time = reader.readVarLong();
+            record.epoch = reader.readVarLong();
+            record.offset = reader.readCounter();
+            record.headerLength = reader.getOffset() - valueOffset;
+            return record.offset;
         } catch (MalformedDataException _) {
             return NO_OFFSET;
         }
@@ -186,10 +189,10 @@ public final class RecordParser {
     }
 
     private void parseCommonHeader(RowBatch batch) {
-        record.flags = reader.readByte();
-        record.time = reader.readVarLong();
-        record.epoch = reader.readVarLong();
-        record.offset = reader.readVarLong();
+        if (record.headerLength == 0) {
+            throw new MalformedDataException("the value has no valid header");
+        }
+        reader.skipBytes(record.headerLength);
         expiryTime = record.time;
         batch.addScalar(ColumnIds.FLAGS, record.flags);
         batch.addScalar(ColumnIds.EPOCH, record.epoch);

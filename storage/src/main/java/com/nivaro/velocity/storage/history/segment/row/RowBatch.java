@@ -61,10 +61,10 @@ public final class RowBatch {
 
     /** Points the rows to the newest blocks of their keys, as seen from the block {@code blockNumber}. */
     public void computeLinks(int firstRow, int endRow, int blockNumber, Dictionary dictionary) {
-        ValueList links = getScalar(ColumnIds.LINK);
+        long[] links = getScalar(ColumnIds.LINK).getValues();
         for (int row = firstRow; row < endRow; row++) {
             int newestBlock = dictionary.getNewestBlock(primaryKeys.getHandle(row));
-            links.setValue(row, newestBlock == Dictionary.NO_BLOCK ? 0 : blockNumber - newestBlock + 1);
+            links[row] = newestBlock == Dictionary.NO_BLOCK ? 0 : blockNumber - newestBlock + 1;
         }
     }
 

@@ -31,6 +31,7 @@ final class TextEncoder {
     private final @Nullable ValueList[] parts = new ValueList[TextPart.COUNT];
     private long[] references = {};
     private int[] handles = {};
+    private int[] ordinals = {};
 
     /** The number of digits with which each UTF-8 text ends, or 0 unless the rest of it equals that of a neighbor. */
     private byte[] digitCounts = {};
@@ -55,10 +56,14 @@ final class TextEncoder {
 
     void encodeTexts(byte[] data, @Nullable Dictionary dictionary) {
         int count = texts.getCount();
+        if (count == 0) {
+            return;
+        }
         if (references.length < count) {
             int capacity = Math.min(RowBuffer.MAX_ROW_COUNT, 2 * count);
             references = new long[capacity];
             handles = new int[capacity];
+            ordinals = new int[capacity];
             digitCounts = new byte[capacity];
         }
         if (dictionary != null && usage == Usage.PRIMARY_KEY) {
@@ -76,12 +81,10 @@ final class TextEncoder {
     }
 
     private void encodeKeys(byte[] data, Dictionary dictionary) {
+        dictionary.addKeys(data, texts.getValues(), texts.getCount(), handles, ordinals);
+        ValueList column = getPart(TextPart.ORDINAL);
         for (int index = 0; index < texts.getCount(); index++) {
-            references[index] = texts.getValue(index);
-        }
-        dictionary.addKeys(data, references, texts.getCount(), handles);
-        for (int index = 0; index < texts.getCount(); index++) {
-            getPart(TextPart.ORDINAL).addValue(texts.getRow(index), dictionary.getOrdinal(handles[index]));
+            column.addValue(texts.getRow(index), ordinals[index]);
         }
     }
 
@@ -93,17 +96,17 @@ final class TextEncoder {
             }
         }
         if (candidateCount > 0) {
-            dictionary.addValues(id, data, references, candidateCount, handles);
+            dictionary.addValues(id, data, references, candidateCount, handles, ordinals);
         }
         int candidate = 0;
         for (int index = 0; index < texts.getCount(); index++) {
-            int handle = candidate < candidateCount && references[candidate] == texts.getValue(index)
-                    ? handles[candidate++]
-                    : 0;
-            if (handle == 0) {
+            int ordinal = candidate < candidateCount && references[candidate] == texts.getValue(index)
+                    ? ordinals[candidate++]
+                    : Dictionary.NO_ORDINAL;
+            if (ordinal == Dictionary.NO_ORDINAL) {
                 encodeInline(data, index);
             } else {
-                getPart(TextPart.ORDINAL).addValue(texts.getRow(index), dictionary.getOrdinal(handle));
+                getPart(TextPart.ORDINAL).addValue(texts.getRow(index), ordinal);
             }
         }
     }

@@ -1,0 +1,317 @@
+package com.nivaro.velocity.storage.history.segment;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.format.KeyStateRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SegmentStoreTest {
+    private final TestEvents events = new TestEvents();
+
+    @TempDir
+    Path directory;
+
+    private SegmentFixture fixture;
+
+    @BeforeEach
+    void openStore() {
+        fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.close();
+    }
+
+    @Test
+    void separatesLifetimesAndRecordsTheirHighestTimes() throws IOException {
+        TestRecord event = events.createEvent(1, 0, 500);
+        byte[] answerKey = event.key().clone();
+        answerKey[0] = 5;
+        byte[] otherStreamKey = event.key().clone();
+        otherStreamKey[0] = 16;
+        byte[] card = TestEvents.encodeUuid(1);
+        fixture.appendRecords(List.of(
+                event,
+                TestEvents.raiseConflictTime(event, 900),
+                events.createEvent(otherStreamKey, 0, 300),
+                new TestRecord(
+                        answerKey,
+                        new ByteWriter()
+                                .writeByte(1)
+                                .writeVarLong(400)
+                                .writeVarLong(1)
+                                .writeVarLong(1)
+                                .writeVarLong(450)
+                                .toByteArray()),
+                new TestRecord(RecordKeys.createBindingKey(card, 0, card.length), new byte[34]),
+                new TestRecord(RecordKeys.createStateKey(0, card, 0, card.length), KeyStateRecord.EMPTY),
+                new TestRecord(
+                        new byte[] {6, 0, 0},
+                        new ByteWriter()
+                                .writeByte(1)
+                                .writeLong(77)
+                                .writeBytes(new byte[1 << 20])
+                                .toByteArray())));
+
+        assertThat(listSegments().stream()
+                        .map(segment -> segment.kind() + " " + segment.streamId() + " " + segment.highestTime()))
+                .containsExactlyInAnyOrder(
+                        "EVENTS 0 900",
+                        "EVENTS 1 300",
+                        "ANSWERS 0 400",
+                        "PERMANENT 0 0",
+                        "KEY_STATE 0 0",
+                        "OUTBOX 0 77");
+        fixture.assertValues(10);
+    }
+
+    @Test
+    void keepsTheNewEventWhenAnExpiredIdIsUsedAgainAfterAnUpdate() throws IOException {
+        TestRecord expired = events.createEvent(1, 0, 100);
+        fixture.appendRecords(List.of(expired));
+        TestRecord reused = events.createEvent(expired.key(), 0, 9000);
+        fixture.appendRecords(List.of(TestEvents.raiseConflictTime(expired, 200), reused));
+
+        assertThat(fixture.findValue(expired.key())).isEqualTo(reused.value());
+        assertThat(fixture.scanEvents(0, 0)).containsExactly(expired, reused);
+    }
+
+    @Test
+    void wastesNoPageOnTinyCheckpointsAndNeverRewritesCommittedBytes() throws IOException {
+        long recordBytes = 0;
+        Map<String, byte[]> committed = new HashMap<>();
+        for (int checkpoint = 0; checkpoint < 300; checkpoint++) {
+            TestRecord event = events.createEvent(checkpoint % 10, 0, 1_800_000_000_000L);
+            recordBytes += event.key().length + event.value().length;
+            fixture.appendRecords(List.of(event));
+            for (String name : fixture.store.getState().listFiles().keySet()) {
+                byte[] content = Files.readAllBytes(directory.resolve(name));
+                byte[] previous = committed.put(name, content);
+                assertThat(previous == null || Arrays.equals(previous, Arrays.copyOf(content, previous.length)))
+                        .isTrue();
+            }
+        }
+
+        assertThat(listSegments()).hasSize(1);
+        assertThat(fixture.countStoredBytes()).isLessThan(recordBytes * 5 / 4);
+        fixture.assertValues(300);
+    }
+
+    @Test
+    void showsAPreparedAppendOnlyAfterItIsPublished() throws IOException {
+        fixture.appendRecords(events.createEvents(10, 0, 10, 1));
+        List<TestRecord> added = events.createEvents(1000, 10, 1000, 1);
+        SegmentState prepared;
+        try (var appender =
+                fixture.store.beginAppend(0, SegmentFixture.createSink((_, _) -> {}), SegmentFixture.PACER)) {
+            SegmentFixture.addRecords(appender, added);
+            prepared = appender.prepare();
+        }
+
+        assertThat(fixture.scanEvents(0, 11)).isEmpty();
+        fixture.commitState(prepared);
+        assertThat(fixture.scanEvents(0, 11)).isEqualTo(added);
+    }
+
+    @Test
+    void repeatsAnAppendThatFailedForLackOfSpace() throws IOException {
+        fixture.appendRecords(events.createEvents(500, 0, 500, 1));
+        SegmentState before = fixture.store.getState();
+        List<TestRecord> added = events.createEvents(3000, 400, 3000, 1);
+        for (int writeLimit = 0; writeLimit < 2; writeLimit++) {
+            AtomicInteger remainingWrites = new AtomicInteger(writeLimit);
+            Pacer failing = new Pacer(Long.MAX_VALUE) {
+                @Override
+                public void acquireBytes(long byteCount) throws InterruptedIOException {
+                    if (byteCount > 40_000 && remainingWrites.getAndDecrement() == 0) {
+                        throw new InterruptedIOException("No space left on device");
+                    }
+                }
+            };
+            try (var appender = fixture.store.beginAppend(0, SegmentFixture.createSink((_, _) -> {}), failing)) {
+                SegmentFixture.addRecords(appender, added);
+                assertThatThrownBy(appender::prepare).hasMessageEndingWith("No space left on device");
+            }
+            assertThat(fixture.store.prepareDrop(_ -> false)).isEqualTo(before);
+        }
+
+        fixture.appendRecords(added);
+        assertThat(fixture.scanEvents(0, 501)).isEqualTo(added);
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(450))).hasSize(2);
+    }
+
+    @Test
+    void dropsTheKeysOfExpiredEventsWithTheirDictionary() throws IOException {
+        for (int period = 0; period < 40; period++) {
+            long horizon = period - 4L;
+            fixture.appendRecords(events.createEvents(100, period * 100L, 100, period));
+            fixture.store.prepareSeal(_ -> true, SegmentFixture.PACER);
+            fixture.commitState(fixture.store.prepareDrop(segment -> segment.highestTime() <= horizon));
+
+            assertThat(fixture.store.getState().dictionaries().stream()
+                            .mapToInt(DictionaryState::entryCount)
+                            .sum())
+                    .isLessThanOrEqualTo(9 * 101);
+        }
+
+        assertThat(fixture.scanEvents(0, 0)).hasSize(400);
+        fixture.commitState(fixture.store.prepareDrop(_ -> true));
+        assertThat(directory).isEmptyDirectory();
+        assertThat(fixture.store.getDictionaryBytes()).isZero();
+    }
+
+    @Test
+    void listsAKeyAcrossADroppedSegment() throws IOException {
+        List<TestRecord> expected = new ArrayList<>();
+        for (long time : new long[] {9, 1, 9}) {
+            List<TestRecord> records = events.createEvents(600, 0, 600, time);
+            fixture.appendRecords(records);
+            fixture.commitState(fixture.store.prepareSeal(_ -> true, SegmentFixture.PACER));
+            if (time == 9) {
+                expected.addFirst(records.get(7));
+            }
+        }
+        fixture.commitState(fixture.store.prepareDrop(segment -> segment.highestTime() == 1));
+
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(7))).isEqualTo(expected);
+    }
+
+    @Test
+    void listsAKeyInOneReadPerBlockAfterARestart() throws IOException {
+        for (int checkpoint = 0; checkpoint < 8; checkpoint++) {
+            fixture.appendRecords(events.createEvents(10_000, 0, 5000, 1));
+        }
+        DictionaryState dictionary = fixture.store.getState().dictionaries().getFirst();
+        assertThat(dictionary.headsBlockNumber())
+                .isBetween(1, listSegments().getFirst().pageCount() - 20);
+        fixture.reopenStore();
+        fixture.store.loadDictionaries(SegmentFixture.PACER);
+        long readCount = fixture.store.getReadCount();
+
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(123))).hasSize(16);
+        assertThat(fixture.store.getReadCount() - readCount).isEqualTo(16);
+    }
+
+    @Test
+    void boundsItsMemoryWhenNoCardIsSeenTwice() throws IOException {
+        fixture.close();
+        fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT.withMaxDictionaryBytes(1 << 20));
+        long startBytes = NativeMemory.getAllocatedBytes();
+        for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
+            fixture.appendRecords(events.createEvents(5000, checkpoint * 5000L, 5000, 1));
+            assertThat(fixture.store.getDictionaryBytes()).isLessThan(2 << 20);
+        }
+        long readCount = fixture.store.getReadCount();
+
+        fixture.assertValues(200);
+        assertThat(fixture.store.getReadCount() - readCount)
+                .as("reads of blocks and retired dictionaries")
+                .isLessThan(200 * 4);
+        assertThat(fixture.store.getState().dictionaries()).hasSizeGreaterThan(3);
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(6000))).hasSize(1);
+        fixture.close();
+        assertThat(NativeMemory.getAllocatedBytes()).isLessThanOrEqualTo(startBytes);
+    }
+
+    @ParameterizedTest(name = "{0} values, a bound of {1} bytes")
+    @CsvSource({"1000000000, 100000000, 0, 0", "500, 100000000, 500, 500", "12000, 400000, 4000, 5200"})
+    void addsOnlyRepeatedValuesWithinTheirBound(int valueCount, long maxBytes, int minEntryCount, int maxEntryCount)
+            throws IOException {
+        fixture.close();
+        fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT.withMaxDictionaryBytes(maxBytes));
+        SplittableRandom random = new SplittableRandom(1);
+        fixture.appendRecords(Stream.generate(() -> events.createEvent(0, random.nextInt(valueCount), 1))
+                .limit(30_000)
+                .toList());
+
+        assertThat(fixture.store.getState().dictionaries())
+                .singleElement()
+                .satisfies(
+                        dictionary -> assertThat(dictionary.entryCount() - 1).isBetween(minEntryCount, maxEntryCount));
+        fixture.assertValues(100);
+    }
+
+    @Test
+    void reportsAbsenceAndNoDamageWhileSegmentsAreDroppedAndTheirFilesDeleted() throws Exception {
+        fixture.close();
+        fixture = new SegmentFixture(directory, new SegmentOptions(4, 1 << 20, 2));
+        fixture.appendRecords(events.createEvents(300, 0, 300, 0));
+        AtomicBoolean isRunning = new AtomicBoolean(true);
+        SegmentStore store = fixture.store;
+        CompletableFuture<Void> reader = CompletableFuture.runAsync(
+                () -> {
+                    try {
+                        while (isRunning.get()) {
+                            store.scanEvents(0, 0, -1, (address, array, keyLength, valueLength) -> {
+                                TestRecord scanned = TestRecord.copyOf(array, keyLength, valueLength);
+                                byte[] value = array[1 + Long.BYTES] == 0
+                                        ? store.findValue(address, scanned.key())
+                                        : scanned.value();
+                                assertThat(
+                                                value == null
+                                                        ? store.getState().isDropped(address)
+                                                        : Arrays.equals(value, scanned.value()))
+                                        .isTrue();
+                                return true;
+                            });
+                        }
+                    } catch (IOException failure) {
+                        throw new UncheckedIOException(failure);
+                    }
+                },
+                task -> Thread.ofPlatform().start(task));
+
+        for (int time = 1; time < 40 && !reader.isDone(); time++) {
+            long horizon = time - 2L;
+            fixture.appendRecords(events.createEvents(1000, time * 500L, 1000, time));
+            fixture.commitState(store.prepareDrop(segment -> segment.highestTime() <= horizon));
+        }
+        isRunning.set(false);
+        reader.get();
+    }
+
+    @Test
+    void keepsReadingAfterAnotherReaderIsInterrupted() throws IOException {
+        List<TestRecord> records = events.createEvents(1000, 0, 10, 1);
+        fixture.appendRecords(records);
+        fixture.assertValues(1);
+
+        Thread.currentThread().interrupt();
+        assertThatThrownBy(() -> fixture.findValue(records.getFirst().key()))
+                .isInstanceOf(ClosedChannelException.class);
+        assertThat(Thread.interrupted()).isTrue();
+        fixture.assertValues(10);
+    }
+
+    private List<Segment> listSegments() {
+        return fixture.store.getState().segments();
+    }
+}
