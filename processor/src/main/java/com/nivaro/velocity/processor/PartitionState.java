@@ -116,11 +116,6 @@ public final class PartitionState implements AutoCloseable {
         Schema previous = getSchema();
         applier.applyEntry(epoch, payload, offset, sink);
         if (getSchema().getRevision() != previous.getRevision()) {
-            if (previous.getStreams().stream()
-                    .anyMatch(stream -> stream.retentionMillis()
-                            != getSchema().getStreams().get(stream.id()).retentionMillis())) {
-                components.progress().getHorizon().recordShortening();
-            }
             validator = new RequestValidator(metadata.partition(), metadata.partitionCount(), components);
             reads = new ReadRequests(validator, components);
         }
@@ -274,7 +269,7 @@ public final class PartitionState implements AutoCloseable {
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
-                EventExpiry.create(getSchema(), components.progress()));
+                EventExpiry.create(components));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */

@@ -6,12 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
-import com.nivaro.velocity.processor.record.SortedRecordCursor;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -159,21 +156,11 @@ class GuardedAppendTest {
     }
 
     @Test
-    void letsOnlyEventsExpire() {
+    void letsEventsExpireAtTheHorizon() {
         authorize("e1", NOW, Map.of("amount", 1), Map.of());
-        byte[] decision = requests.encodeDecision("touch", "k", "c1", "e1", Map.of());
-        replica.executeWrite(FrameType.BIND, decision, NOW);
-        replica.executeWrite(DECIDE, decision, NOW + 10_000);
-        CheckpointCut cut = replica.getState().beginCheckpoint();
-        List<Long> purgeTimes = new ArrayList<>();
-        for (SortedRecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
-            assertThat(cut.recordExpiry().isExpired(cursor.getKey(), cursor.getValue()))
-                    .isEqualTo(purgeTimes.isEmpty());
-            purgeTimes.add(cut.recordExpiry().getPurgeTime(cursor.getKey(), cursor.getValue()));
-        }
-        assertThat(purgeTimes.getFirst()).isEqualTo(NOW + 15_000);
-        // The binding, the outcome, two feed records and the state.
-        assertThat(purgeTimes.subList(1, purgeTimes.size())).hasSize(5).containsOnly(RecordExpiry.NEVER);
+
+        assertThat(replica.getState().beginCheckpoint().recordExpiry().getStream(0))
+                .isEqualTo(new RecordExpiry.Stream(10_000, NOW - 10_000));
     }
 
     private Answers.GuardedAppend authorize(

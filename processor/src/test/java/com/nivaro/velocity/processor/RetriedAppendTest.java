@@ -4,15 +4,13 @@ import static com.nivaro.velocity.protocol.frame.FrameType.APPEND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
-import com.nivaro.velocity.processor.format.RecordKeys;
-import com.nivaro.velocity.processor.record.SortedRecordCursor;
 import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -114,14 +112,11 @@ class RetriedAppendTest {
 
     @Test
     void expiresAnAnswerAfter24HoursOrWithItsEvent() {
-        append(excludeCurrent(encodeCharge(permanent, "e1", NOW, 10, false)), NOW);
-        append(excludeCurrent(encodeCharge(expiring, "e1", NOW, 10, false)), NOW);
-        append(encodeCharge(permanent, "e2", NOW, 10, false), NOW);
-        CheckpointCut cut = replica.getState().beginCheckpoint();
+        RecordExpiry expiry = createExpiry(NOW + DAY);
 
-        assertThat(listRetainedAnswers(cut, NOW + 9_999)).containsExactly(NOW + 7 * DAY, NOW + 15_000);
-        assertThat(listRetainedAnswers(cut, NOW + DAY - 1)).containsExactly(NOW + 7 * DAY);
-        assertThat(listRetainedAnswers(cut, NOW + DAY)).isEmpty();
+        assertThat(expiry.expiredAnswerTime()).isEqualTo(NOW);
+        assertThat(expiry.getStream(0).expiredTime()).isNegative();
+        assertThat(expiry.getStream(1).expiredTime()).isEqualTo(NOW + DAY - 10_000);
     }
 
     @ParameterizedTest
@@ -150,14 +145,12 @@ class RetriedAppendTest {
         append(encodeCharge(expiring, "e1", NOW, 1, false), NOW);
         assertRefused(encodeCharge(expiring, "e1", NOW + 9_000, 2, false), NOW, ErrorCode.IDENTITY_CONFLICT);
         assertRefused(encodeCharge(expiring, "e1", NOW + DAY, 2, false), NOW, ErrorCode.INVALID_INPUT);
-        SortedRecordCursor cursor =
-                replica.getState().beginCheckpoint().records().sortRecords();
-        cursor.moveToNext();
+        byte[] key = replica.getState()
+                .prepareWrite(FrameType.APPEND, new ByteReader(encodeCharge(expiring, "e1", NOW, 1, false)))
+                .getRecordKeys()[0];
 
-        assertThat(createExpiry(NOW + 18_999).isExpired(cursor.getKey(), cursor.getValue()))
-                .isFalse();
-        assertThat(createExpiry(NOW + 19_000).isExpired(cursor.getKey(), cursor.getValue()))
-                .isTrue();
+        assertThat(EventRecord.decode(replica.getState().findRecentRecord(key)).conflictTime())
+                .isEqualTo(NOW + 9_000);
     }
 
     @Test
@@ -167,18 +160,6 @@ class RetriedAppendTest {
         append(encodeCharge(expiring, "e1", NOW + 10_000, 2, false), NOW + 10_000);
 
         assertRefused(original, NOW + 10_000, ErrorCode.INVALID_INPUT);
-    }
-
-    /** Returns the purge time of each answer record that has not expired at {@code logTime}. */
-    private static List<Long> listRetainedAnswers(CheckpointCut cut, long logTime) {
-        RecordExpiry expiry = createExpiry(logTime);
-        List<Long> purgeTimes = new ArrayList<>();
-        for (SortedRecordCursor cursor = cut.records().sortRecords(); cursor.moveToNext(); ) {
-            if (RecordKeys.isAnswerKey(cursor.getKey()) && !expiry.isExpired(cursor.getKey(), cursor.getValue())) {
-                purgeTimes.add(expiry.getPurgeTime(cursor.getKey(), cursor.getValue()));
-            }
-        }
-        return purgeTimes;
     }
 
     private static RecordExpiry createExpiry(long logTime) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.apply.BackfillBatch;
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
@@ -196,7 +198,7 @@ class TimeStepTest {
     }
 
     @Test
-    void asksForAPurgeOnceAfterTheRetentionIsShortened() {
+    void expiresEventsAtOnceWhenTheRetentionIsShortened() {
         try (TestReplica replica = new TestReplica(RETAINED_SCHEMA, 0, 1, 1)) {
             append(replica, encodeEvent(NOW - 80 * DAY), NOW);
             replica.takeCheckpoint();
@@ -204,12 +206,8 @@ class TimeStepTest {
             replica.applySchema(RETAINED_SCHEMA.parseSuccessor(shortened, "s.yaml"), NOW);
             replica.restartReplica(2);
 
-            PartitionState state = replica.getState();
-            assertThat(state.beginCheckpoint().recordExpiry().isRetentionShortened())
-                    .isTrue();
-            state.completeCheckpoint();
-            assertThat(state.beginCheckpoint().recordExpiry().isRetentionShortened())
-                    .isFalse();
+            assertThat(replica.getState().beginCheckpoint().recordExpiry().getStream(0))
+                    .isEqualTo(new RecordExpiry.Stream(30 * DAY, NOW - 30 * DAY));
         }
     }
 
@@ -226,7 +224,10 @@ class TimeStepTest {
         CheckpointCut cut = replica.getState().beginCheckpoint();
         int count = 0;
         for (RecordCursor cursor = cut.records().openCursor(); cursor.moveToNext(); ) {
-            count += cut.recordExpiry().isExpired(cursor.copyKey(), cursor.copyValue()) ? 1 : 0;
+            count += EventRecord.decode(cursor.copyValue()).conflictTime()
+                            <= cut.recordExpiry().getStream(0).expiredTime()
+                    ? 1
+                    : 0;
         }
         return count;
     }

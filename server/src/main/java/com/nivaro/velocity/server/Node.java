@@ -31,6 +31,7 @@ import com.nivaro.velocity.server.shard.ShardRouter;
 import com.nivaro.velocity.server.shard.ShardThread;
 import com.nivaro.velocity.server.storage.BackgroundScrub;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
+import com.nivaro.velocity.server.storage.FilterLoader;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
@@ -39,7 +40,6 @@ import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.server.threads.PeriodicTask;
 import com.nivaro.velocity.server.threads.ThreadPinner;
 import com.nivaro.velocity.server.tls.NodeTls;
-import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import io.netty.util.NetUtil;
@@ -78,8 +78,6 @@ public final class Node implements AutoCloseable {
     private static final Duration FAST_TASK_INTERVAL = Duration.ofMillis(20);
     private static final Duration SLOW_TASK_INTERVAL = Duration.ofSeconds(1);
     private static final int PERIODIC_THREAD_COUNT = 3;
-    private static final int BLOCK_CACHE_BUDGET_DIVISOR = 16;
-    private static final int KEY_FILTER_BUDGET_DIVISOR = 2;
 
     private final NodeConfig config;
     private final List<ShardThread> shards = new ArrayList<>();
@@ -166,13 +164,9 @@ public final class Node implements AutoCloseable {
                 new MetadataBootstrap(config, directory, fingerprint, tls, localServer).loadSnapshot();
         ClusterView view = new ClusterView(snapshot.state(), config);
         ConfiguredSchema.logDifferences(view.getSchema(), config);
-        long blockCacheBytes = Math.max(
-                Math.min(CheckpointOptions.DEFAULTS.blockCacheBytes(), config.memoryBudgetBytes() / 2),
-                config.memoryBudgetBytes() / BLOCK_CACHE_BUDGET_DIVISOR);
         CheckpointStorage storage = register(new CheckpointStorage(
-                directory.getStateDirectory(),
-                CheckpointOptions.DEFAULTS.withBlockCacheBytes(blockCacheBytes).withFeatureGate(view)));
-        storage.setFilterBudgetBytes(config.memoryBudgetBytes() / KEY_FILTER_BUDGET_DIVISOR);
+                directory.getStateDirectory(), NodeRecovery.createStorageOptions(config, view.getLayout())));
+        FilterLoader filters = register(new FilterLoader(config, storage));
         Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(
                 config, view.getSchema(), storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
         WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, snapshot));
@@ -187,7 +181,7 @@ public final class Node implements AutoCloseable {
                 new PeerMonitor(),
                 tls);
         ResourceMonitor monitor = new ResourceMonitor(config, directory.getStateDirectory(), log);
-        ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context, storage);
+        ScheduledExecutorService scheduler = startPeriodicTasks(monitor, context);
         MetadataThread metadata = new MetadataThread(
                 context, log, new MetadataFile(directory.getMetadataFile()), shards, monitor::getDiskReport);
         monitor.addCounterSource(metadata::addCounters);
@@ -231,6 +225,8 @@ public final class Node implements AutoCloseable {
         startPeerMonitor(context.peerMonitor());
         monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions()))::addCounters);
         monitor.addCounterSource(transfers::addCounters);
+        monitor.addCounterSource(storage::addCounters);
+        monitor.addCounterSource(filters::addCounters);
         if (security.getNodeCredential() != null) {
             // Without credentials, every client has the hash keys.
             VelocityClient client = VelocityClient.builder()
@@ -275,8 +271,7 @@ public final class Node implements AutoCloseable {
                         config.listenAddress().getPort()));
     }
 
-    private ScheduledExecutorService startPeriodicTasks(
-            ResourceMonitor monitor, NetworkContext context, CheckpointStorage storage) {
+    private ScheduledExecutorService startPeriodicTasks(ResourceMonitor monitor, NetworkContext context) {
         ScheduledExecutorService scheduler = register(
                 Executors.newScheduledThreadPool(PERIODIC_THREAD_COUNT, NodeThreads.createFactory("periodic")));
 
@@ -287,7 +282,6 @@ public final class Node implements AutoCloseable {
         repeatTask(scheduler, monitor::updateShortage, FAST_TASK_INTERVAL);
         repeatTask(scheduler, monitor::refillPageReserve, FAST_TASK_INTERVAL);
         repeatTask(scheduler, monitor::measureStateDirectory, SLOW_TASK_INTERVAL);
-        repeatTask(scheduler, storage::adjustCompactionRate, SLOW_TASK_INTERVAL);
         return scheduler;
     }
 

@@ -127,7 +127,7 @@ public final class DiskFailureTest {
     void restartsAPartitionEmptyIfItsCheckpointHasValidChecksumsButCannotBeDecoded() throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, "");
                 CheckpointStorage storage =
-                        new CheckpointStorage(directory.resolve("state"), CheckpointOptions.DEFAULTS);
+                        new CheckpointStorage(directory.resolve("state"), CheckpointOptions.createUnpaced(1));
                 RecordGeneration records = new RecordGeneration(1)) {
             try (PartitionStore store = storage.openPartition(0)) {
                 store.writeCheckpoint(

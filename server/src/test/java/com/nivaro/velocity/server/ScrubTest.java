@@ -34,7 +34,7 @@ final class ScrubTest {
                 IntStream.range(0, EVENT_COUNT).forEach(number -> client.append(STREAM, createEvent(number)));
                 client.checkpoint();
                 cluster.stopNode(3);
-                flipBit("partition-0", "glob:**/records/*.sst");
+                flipBit("partition-0", "glob:**/index-*");
                 flipBit("partition-1", "glob:**/window-*");
                 waitUntil("the scrub finds the damage", () -> getCounter(client, "damaged_replica_count") == 2);
                 long scrubbedBytes = getCounter(client, "scrubbed_bytes");
@@ -75,7 +75,7 @@ final class ScrubTest {
                 .getOrDefault(name, -1L);
     }
 
-    /** Changes a byte near the start of a file of node 1, where a record file has its first data block. */
+    /** Changes a byte near the start of a file of node 1, which no request reads here. */
     private void flipBit(String partitionName, String pattern) throws IOException {
         Path store = directory.resolve("data-1/state", partitionName, "store-1");
         try (Stream<Path> paths = Files.walk(store)) {

@@ -10,6 +10,8 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -80,22 +82,22 @@ final class StorageFailureTest {
                 .forEach(CompletableFuture::join);
     }
 
+    /** The id is incompressible, so that the events fill several blocks. */
     private static Event createEvent(int number) {
-        return Event.withId("event")
+        return Event.withId(new UUID(new Random(number).nextLong(), number * 0x9E3779B97F4A7C15L).toString())
                 .with("card", "card-" + number)
                 .with("merchant", "merchant")
                 .with("amount", 1);
     }
 
-    /** The first data block is cached, because it holds the checkpoint's sequence, so this changes the second. */
+    /** Changes the first block of each segment. */
     private void damageRecordFiles(int nodeId) throws IOException {
-        try (Stream<Path> paths =
-                Files.list(directory.resolve("data-" + nodeId + "/state/partition-0/store-1/records"))) {
-            for (Path path : paths.filter(file ->
-                            file.toString().endsWith(".sst") && file.toFile().length() > 20_000)
+        try (Stream<Path> paths = Files.list(directory.resolve("data-" + nodeId + "/state/partition-0/store-1"))) {
+            for (Path path : paths.filter(file -> file.getFileName().toString().startsWith("segment-")
+                            && file.toFile().length() >= 4096)
                     .toList()) {
                 try (var content = new RandomAccessFile(path.toFile(), "rwd")) {
-                    content.seek(12_000);
+                    content.seek(100);
                     content.writeLong(-1);
                 }
             }

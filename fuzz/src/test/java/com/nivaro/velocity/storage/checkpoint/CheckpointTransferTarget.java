@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 
 /** Feeds both ends of a transfer with messages that have valid checksums. Each may fail only with an IOException. */
 public final class CheckpointTransferTarget implements FuzzTarget {
@@ -29,8 +30,7 @@ public final class CheckpointTransferTarget implements FuzzTarget {
 
     @Override
     public List<byte[]> createSeeds() {
-        List<TransferFile> files = List.of(
-                new TransferFile("manifest", 3), new TransferFile(RecordDatabase.DIRECTORY_NAME + "/CURRENT", 0));
+        List<TransferFile> files = List.of(new TransferFile("manifest", 3), new TransferFile("segment-1-0", 0));
         return List.of(
                 Inputs.joinMessages(
                         new ByteWriter().writeList(files, TransferFile::writeTo),
@@ -68,7 +68,8 @@ public final class CheckpointTransferTarget implements FuzzTarget {
                             new ByteArrayInputStream(encoded.toByteArray()),
                             OutputStream.nullOutputStream(),
                             pacer,
-                            _ -> new CheckpointSender.Snapshot(outgoing, 1));
+                            _ -> new CheckpointSnapshot(
+                                    outgoing, 1, List.of(new TransferFile("manifest", 3)), Map.of()));
         } catch (IOException refusal) {
             assertThat(refusal).isNotInstanceOf(DamagedStoreException.class);
         }

@@ -1,20 +1,33 @@
 package com.nivaro.velocity.processor.format;
 
-/** Tells the storage which records it may delete, as of one checkpoint. Thread-safe. */
-public interface RecordExpiry {
-    long NEVER = Long.MAX_VALUE;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
 
-    /** Returns the log time, or the earlier time at which the retention horizon has paused. */
-    long logTime();
+/**
+ * Tells the storage which records it may delete, as of one checkpoint. Bindings, outcomes and key state never expire.
+ *
+ * @param logTime that of the checkpoint
+ * @param expiredAnswerTime the {@code as_of} up to which first answers have expired
+ * @param trimmedOutboxOffset the source offset up to which spilled deltas have been trimmed
+ * @param streams by stream id; an absent stream keeps its events
+ */
+public record RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOutboxOffset, List<Stream> streams) {
+    /** How long after its {@code as_of} a first answer is replayed. */
+    public static final long ANSWER_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
 
-    /** Returns whether the purge times of the records of earlier checkpoints are too late. */
-    default boolean isRetentionShortened() {
-        return false;
+    public static final RecordExpiry NONE = new RecordExpiry(0, Long.MIN_VALUE, Long.MIN_VALUE, List.of());
+
+    /**
+     * The expiry of one stream's events.
+     *
+     * @param retentionMillis {@link Long#MAX_VALUE} if the stream has no retention
+     * @param expiredTime a record may be deleted if its event time and its conflict time are at most this
+     */
+    public record Stream(long retentionMillis, long expiredTime) {
+        private static final Stream PERMANENT = new Stream(Long.MAX_VALUE, Long.MIN_VALUE);
     }
 
-    /** Returns whether the record has expired at {@link #logTime}. */
-    boolean isExpired(byte[] key, byte[] value);
-
-    /** Returns the log time at which a purge is due because of this record, or {@link #NEVER}. */
-    long getPurgeTime(byte[] key, byte[] value);
+    public Stream getStream(int streamId) {
+        return streamId < streams.size() ? streams.get(streamId) : Stream.PERMANENT;
+    }
 }

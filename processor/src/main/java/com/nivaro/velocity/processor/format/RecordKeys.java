@@ -59,6 +59,18 @@ public final class RecordKeys {
         return (key[0] & KIND_MASK) == KIND_EVENT;
     }
 
+    public static boolean isOutcomeKey(byte[] key) {
+        return (key[0] & KIND_MASK) == KIND_OUTCOME;
+    }
+
+    public static boolean isFeedKey(byte[] key) {
+        return (key[0] & KIND_MASK) == KIND_FEED;
+    }
+
+    public static boolean isStateKey(byte[] array, int keyOffset) {
+        return (array[keyOffset] & KIND_MASK) == KIND_STATE;
+    }
+
     public static boolean isAnswerKey(byte[] key) {
         return (key[0] & KIND_MASK) == KIND_ANSWER;
     }

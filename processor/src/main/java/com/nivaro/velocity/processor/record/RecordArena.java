@@ -46,20 +46,6 @@ final class RecordArena {
         recordCount += end - start;
     }
 
-    /** Returns the reference of every record, in the order of their appends. */
-    int[] listReferences() {
-        int[] references = new int[recordCount];
-        int count = 0;
-        for (int blockIndex = 0; blockIndex < blockCount; blockIndex++) {
-            for (int offset = 0; offset < blockUsedBytes[blockIndex]; ) {
-                references[count++] = toReference(blockIndex, offset);
-                long address = blockAddresses[blockIndex] + offset;
-                offset += getRecordBytes(getKeyLength(address), getValueLength(address));
-            }
-        }
-        return references;
-    }
-
     int getBlockCount() {
         return blockCount;
     }

@@ -92,12 +92,6 @@ public final class RecordGeneration implements AutoCloseable {
         return new ArenaCursor(this, arena);
     }
 
-    /** Sorts the records on the calling thread, using 25 bytes of heap for each. */
-    public SortedRecordCursor sortRecords() {
-        requireOpen();
-        return new SortedRecordCursor(this, arena);
-    }
-
     @Override
     public void close() {
         closed = true;

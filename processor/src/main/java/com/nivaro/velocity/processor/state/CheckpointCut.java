@@ -30,7 +30,7 @@ public record CheckpointCut(
             long windowExpiryTime,
             long logTime,
             Supplier<byte[]> metadataEncoder) {
-        this(records, windowChunks, windowExpiryTime, logTime, metadataEncoder, new EventExpiry(List.of(), 0, false));
+        this(records, windowChunks, windowExpiryTime, logTime, metadataEncoder, RecordExpiry.NONE);
     }
 
     public byte[] encodeMetadata() {

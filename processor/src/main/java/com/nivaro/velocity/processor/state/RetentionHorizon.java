@@ -15,7 +15,6 @@ public final class RetentionHorizon {
 
     private long time;
     private long pausedUntil;
-    private boolean isRetentionShortened;
 
     /** Returns the value once log time is {@code logTime}. */
     public long getTime(long logTime) {
@@ -34,17 +33,6 @@ public final class RetentionHorizon {
     void rewindTo(long logTime, boolean hasRetention) {
         pausedUntil = 0;
         time = hasRetention ? Math.max(time, logTime) : logTime;
-    }
-
-    public void recordShortening() {
-        isRetentionShortened = true;
-    }
-
-    /** Returns whether a retention has been shortened since the last call. */
-    boolean takeShortening() {
-        boolean wasShortened = isRetentionShortened;
-        isRetentionShortened = false;
-        return wasShortened;
     }
 
     void writeCheckpoint(ByteWriter metadata) {

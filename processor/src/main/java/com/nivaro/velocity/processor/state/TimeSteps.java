@@ -68,9 +68,6 @@ public record TimeSteps(PartitionComponents components) {
         }
         long logTime = components.progress().getLogTime();
         components.progress().getHorizon().advanceTo(logTime);
-        if (components.getSchema().hasRetention() && components.getSchema().getVersion() > 1) {
-            components.progress().getHorizon().recordShortening();
-        }
         for (StreamDefinition stream : components.getSchema().getStreams()) {
             for (KeyWindows key : components.windows().listWindows(stream.id())) {
                 long latestTime = key.getDefinition().index() == 0

@@ -18,14 +18,14 @@ class RecordGenerationTest {
     private final Random random = new Random(1);
 
     @Test
-    void matchesSortedMapForRandomKeysIncludingHashCollisions() {
+    void matchesMapForRandomKeysIncludingHashCollisions() {
         // 250,000 keys contain about 7 pairs with equal 32-bit hashes.
-        assertMatchesSortedMap(250_000, i -> createBytes(27), i -> createBytes(25));
+        assertMatchesMap(250_000, i -> createBytes(27), i -> createBytes(25));
     }
 
     @Test
-    void matchesSortedMapForTimeOrderedKeys() {
-        assertMatchesSortedMap(
+    void matchesMapForTimeOrderedKeys() {
+        assertMatchesMap(
                 20_000,
                 i -> ByteBuffer.allocate(12)
                         .putLong(1_800_000_000_000L + i / 50)
@@ -35,10 +35,10 @@ class RecordGenerationTest {
     }
 
     @Test
-    void matchesSortedMapForDuplicatesAndKeysThatArePrefixesOfOthers() {
+    void matchesMapForDuplicatesAndKeysThatArePrefixesOfOthers() {
         for (int recordCount : new int[] {0, 1, 2, 16, 17, 31, 32, 33, 20_000}) {
             for (int commonPrefixBytes : new int[] {0, 6, 500}) {
-                assertMatchesSortedMap(
+                assertMatchesMap(
                         recordCount,
                         i -> {
                             byte[] key = new byte[commonPrefixBytes + random.nextInt(17)];
@@ -54,7 +54,7 @@ class RecordGenerationTest {
 
     @Test
     void storesRecordsAroundAndAboveBlockSize() {
-        assertMatchesSortedMap(
+        assertMatchesMap(
                 100,
                 i -> createBytes(8),
                 i -> createBytes(i % 2 == 0 ? 3 : BlockPool.BLOCK_BYTES - 40 + i / 2 + i / 90 * 100_000));
@@ -96,7 +96,7 @@ class RecordGenerationTest {
         }
     }
 
-    private void assertMatchesSortedMap(int putCount, IntFunction<byte[]> keys, IntFunction<byte[]> values) {
+    private void assertMatchesMap(int putCount, IntFunction<byte[]> keys, IntFunction<byte[]> values) {
         Map<byte[], byte[]> expected = new TreeMap<>(Arrays::compareUnsigned);
         List<Map.Entry<byte[], byte[]>> expectedPuts = new ArrayList<>();
         try (var generation = new RecordGeneration(random.nextLong())) {
@@ -120,14 +120,7 @@ class RecordGenerationTest {
                 assertArrayEquals(put.getValue(), puts.copyValue());
             }
             assertThat(puts.moveToNext()).isFalse();
-            SortedRecordCursor cursor = generation.sortRecords();
-            expected.forEach((key, value) -> {
-                assertArrayEquals(value, generation.get(key));
-                assertThat(cursor.moveToNext()).isTrue();
-                assertArrayEquals(key, cursor.getKey());
-                assertArrayEquals(value, cursor.getValue());
-            });
-            assertThat(cursor.moveToNext()).isFalse();
+            expected.forEach((key, value) -> assertArrayEquals(value, generation.get(key)));
         }
     }
 

@@ -39,6 +39,7 @@ public record NodeConfig(
         int shardCount,
         boolean pinsThreads,
         long memoryBudgetBytes,
+        long filterBudgetBytes,
         long walSizeLimitBytes,
         long scrubIntervalMillis,
         long shutdownDelayMillis,
@@ -70,6 +71,7 @@ public record NodeConfig(
             "shard_count",
             "pin_threads",
             "memory_budget",
+            "filter_budget",
             "wal_size_limit",
             "scrub_interval",
             "shutdown_delay");
@@ -94,6 +96,8 @@ public record NodeConfig(
         Path schemaFile = file.toAbsolutePath().resolveSibling(root.getString("schema"));
         String schemaText = readText(schemaFile);
         Schema schema = ConfiguredSchema.parseSchema(schemaText, schemaFile.toString());
+        long memoryBudgetBytes =
+                root.hasKey("memory_budget") ? root.getSizeBytes("memory_budget") : computeDefaultMemoryBudget();
         return new NodeConfig(
                 layout,
                 nodeId,
@@ -111,7 +115,8 @@ public record NodeConfig(
                 // Off by default: nodes that share CPUs would all choose the same ones. Turn on when the node has its
                 // CPUs to itself. Measurements: journal/thread-placement.md.
                 root.hasKey("pin_threads") && root.getBoolean("pin_threads"),
-                root.hasKey("memory_budget") ? root.getSizeBytes("memory_budget") : computeDefaultMemoryBudget(),
+                memoryBudgetBytes,
+                root.hasKey("filter_budget") ? root.getSizeBytes("filter_budget") : memoryBudgetBytes / 2,
                 root.hasKey("wal_size_limit")
                         ? root.getSizeBytes("wal_size_limit")
                         : WalOptions.DEFAULT_SIZE_LIMIT_BYTES,

@@ -191,6 +191,7 @@ public final class NodeMetrics {
     }
 
     private void addResourceMetrics(SnapshotBuilder builder) {
+        HistoryMetrics.addMetrics(builder, resources);
         ToLongFunction<String> counter = readCounters();
         long freeBytes = counter.applyAsLong("free_disk_bytes");
         long reserveBytes = counter.applyAsLong("disk_reserve_bytes");

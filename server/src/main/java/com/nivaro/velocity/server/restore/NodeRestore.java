@@ -55,8 +55,6 @@ public final class NodeRestore {
     private static final int THREAD_COUNT = 4;
 
     /** No request competes for the disk. */
-    private static final CheckpointOptions STORAGE_OPTIONS = new CheckpointOptions(64L << 20, 1, 1L << 40, 1L << 40);
-
     private static final long CLUSTER_ID_SUFFIX_MASK = (1L << 48) - 1;
 
     private final BackupDirectory source;
@@ -114,7 +112,8 @@ public final class NodeRestore {
         try (DataDirectory directory = DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
             Directories.deleteRecursively(directory.getStateDirectory());
             Directories.deleteRecursively(directory.getLogDirectory());
-            try (var storage = new CheckpointStorage(directory.getStateDirectory(), STORAGE_OPTIONS)) {
+            try (var storage = new CheckpointStorage(
+                    directory.getStateDirectory(), CheckpointOptions.createUnpaced(catalog.getPartitionCount()))) {
                 initializeLog(config, directory, restorePartitions(config, storage, progressListener));
             }
             Files.delete(marker);

@@ -3,8 +3,8 @@ package com.nivaro.velocity.server.storage;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.server.threads.PeriodicTask;
-import com.nivaro.velocity.storage.checkpoint.StoreScrubber;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,11 +23,11 @@ public final class BackgroundScrub implements AutoCloseable {
     /** Reads 200 GB in under 4 hours. */
     private static final long BYTES_PER_SECOND = 16L << 20;
 
-    /** A start verifies most files itself, but a node that restarts daily must still be scrubbed. */
+    /** A node that restarts daily must be scrubbed too. */
     private static final Duration MAX_FIRST_DELAY = Duration.ofHours(1);
 
     private final Map<Integer, StoredPartition> partitions;
-    private final StoreScrubber scrubber = new StoreScrubber(BYTES_PER_SECOND);
+    private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
     private final ScheduledExecutorService threads =
             Executors.newSingleThreadScheduledExecutor(NodeThreads.createLowPriorityFactory("scrub"));
 
@@ -45,7 +45,7 @@ public final class BackgroundScrub implements AutoCloseable {
     }
 
     public void addCounters(Map<String, Long> counters) {
-        counters.put("scrubbed_bytes", scrubber.getScrubbedBytes());
+        counters.put("scrubbed_bytes", pacer.getAcquiredBytes());
         counters.put(
                 "damaged_replica_count",
                 partitions.values().stream()
@@ -66,7 +66,7 @@ public final class BackgroundScrub implements AutoCloseable {
         for (StoredPartition replica : replicas) {
             try {
                 if (!threads.isShutdown() && !replica.store().hasDamage()) {
-                    scrubber.scrubStore(replica.store());
+                    replica.store().verifyFiles(pacer);
                 }
             } catch (IOException | RuntimeException failure) {
                 // The files of a replica that has moved away meanwhile are deleted, not damaged.

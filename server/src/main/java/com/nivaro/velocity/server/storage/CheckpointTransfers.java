@@ -17,8 +17,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.channels.SocketChannel;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -42,6 +44,10 @@ public final class CheckpointTransfers {
     private final StorageThreads threads;
     private final FetchTimeouts timeouts = new FetchTimeouts();
     private final Semaphore pacedFetchPermits = new Semaphore(MAX_PACED_FETCH_COUNT);
+
+    /** One paced fetch per source, so that a rebuild reads from both peers instead of loading one. */
+    private final Map<Integer, Semaphore> permitsBySource = new ConcurrentHashMap<>();
+
     private final AtomicLong repairCount = new AtomicLong();
 
     public CheckpointTransfers(
@@ -66,14 +72,20 @@ public final class CheckpointTransfers {
 
     /** Returns whether a checkpoint was installed; if not, the store is unchanged. Blocks. */
     boolean fetchCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) throws InterruptedException {
-        boolean hasPermit = false;
-        while (!hasPermit && !isUrgent(target.partition(), context.config().nodeId())) {
-            hasPermit = pacedFetchPermits.tryAcquire(URGENCY_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
-        }
+        List<Semaphore> acquired = new ArrayList<>();
         try {
+            Semaphore sourcePermit = permitsBySource.computeIfAbsent(sourceNodeId, _ -> new Semaphore(1, true));
+            for (Semaphore permits : List.of(sourcePermit, pacedFetchPermits)) {
+                while (!acquired.contains(permits)
+                        && !isUrgent(target.partition(), context.config().nodeId())) {
+                    if (permits.tryAcquire(URGENCY_CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS)) {
+                        acquired.add(permits);
+                    }
+                }
+            }
             return receiveCheckpoint(target, sourceNodeId, minimumIndex);
         } finally {
-            pacedFetchPermits.release(hasPermit ? 1 : 0);
+            acquired.forEach(Semaphore::release);
         }
     }
 

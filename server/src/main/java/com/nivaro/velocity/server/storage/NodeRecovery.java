@@ -8,6 +8,7 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.wal.MarkerFile;
@@ -23,17 +24,28 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Opens a node's checkpoints and log, in parallel. */
 public final class NodeRecovery {
-    private static final Logger LOGGER = LoggerFactory.getLogger(NodeRecovery.class);
+
+    private static final int DICTIONARY_BUDGET_DIVISOR = 8;
 
     /** The partitions' stores, and their states as of the checkpoints. */
     public record Checkpoints(Map<Integer, StoredPartition> partitions, Map<Integer, RestoredCheckpoint> states) {}
 
     private NodeRecovery() {}
+
+    /** Divides the memory for dictionaries among the replicas that this node has, or will have once it is balanced. */
+    public static CheckpointOptions createStorageOptions(NodeConfig config, ClusterLayout layout) {
+        int replicaCount = Math.max(
+                layout.getPartitions(config.nodeId(), 0, 1).size(),
+                Math.ceilDiv(
+                        layout.getPartitionCount() * ClusterLayout.ZONE_COUNT,
+                        layout.getNodes().size()));
+        return CheckpointOptions.createPaced(
+                layout.getPartitionCount(),
+                Math.ceilDiv(config.memoryBudgetBytes(), DICTIONARY_BUDGET_DIVISOR * replicaCount));
+    }
 
     /** Opens the stores of {@code partitions}, and deletes those of replicas that have moved away. */
     public static Checkpoints restoreCheckpoints(
@@ -91,10 +103,8 @@ public final class NodeRecovery {
         try {
             state = stored.restoreCheckpoint();
         } catch (DamagedStoreException damage) {
-            // The store has recorded the damage, so it opens empty now, and the replica catches up from a peer.
-            LOGGER.error("partition {} has a damaged checkpoint", partition, damage);
-            stored.store().close();
-            stored = new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
+            // The replica catches up from a peer.
+            stored = new StoredPartition(partition, partitionCount, schema, storage.resetPartition(partition, damage));
             state = stored.restoreCheckpoint();
         }
         checkpoints.partitions().put(partition, stored);

@@ -3,7 +3,6 @@ package com.nivaro.velocity.server.storage;
 import com.nivaro.velocity.engine.host.BackupStorage;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
-import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.LogStorage;
@@ -15,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -25,13 +26,13 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaStorage implements PartitionStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
     private static final Duration RESTORE_RETRY_DELAY = Duration.ofSeconds(1);
-    private static final int PURGE_RETRY_FACTOR = 20;
+    private static final int MAINTENANCE_RETRY_FACTOR = 20;
 
     private enum Work {
         CHECKPOINT("write a checkpoint"),
         RESTORE("load a copied checkpoint"),
         LOOKUP("read stored records"),
-        PURGE("purge expired events");
+        MAINTENANCE("merge stored records");
 
         final String description;
 
@@ -55,8 +56,8 @@ public final class ReplicaStorage implements PartitionStorage {
     private final Executor shardExecutor;
     private final BackupStorage backupStorage;
     private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
-    private volatile boolean isPurging;
-    private volatile long nextPurgeNanos = System.nanoTime();
+    private final AtomicBoolean isMaintaining = new AtomicBoolean();
+    private volatile long nextMaintenanceNanos = System.nanoTime();
 
     public ReplicaStorage(
             StoredPartition stored,
@@ -71,6 +72,7 @@ public final class ReplicaStorage implements PartitionStorage {
         this.transfers = transfers;
         this.shardExecutor = shardExecutor;
         backupStorage = backups.createStorage(stored.partition(), stored.store(), shardExecutor);
+        startMaintenance();
     }
 
     @Override
@@ -95,11 +97,11 @@ public final class ReplicaStorage implements PartitionStorage {
 
     @Override
     public void readRecords(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
-        threads.lookupPool.execute(() -> {
-            List<byte @Nullable []> values =
-                    tryCompute(Work.LOOKUP, () -> stored.store().readRecords(keys));
-            shardExecutor.execute(() -> callback.accept(values));
-        });
+        RecordReads.startReads(
+                keys,
+                threads.lookupPool,
+                part -> tryCompute(Work.LOOKUP, () -> stored.store().readRecords(part)),
+                values -> shardExecutor.execute(() -> callback.accept(values)));
     }
 
     @Override
@@ -115,7 +117,7 @@ public final class ReplicaStorage implements PartitionStorage {
         threads.checkpointPool.execute(() -> {
             boolean isDurable = tryRun(Work.CHECKPOINT, () -> stored.store().writeCheckpoint(point, cut));
             if (isDurable) {
-                startPurgeIfDue(cut.recordExpiry());
+                startMaintenance();
             }
             shardExecutor.execute(() -> callback.accept(isDurable));
         });
@@ -157,24 +159,33 @@ public final class ReplicaStorage implements PartitionStorage {
         }
     }
 
-    /** A failed purge changes nothing. Its retries take a bounded share of the time, since each can fill the disk. */
-    private void startPurgeIfDue(RecordExpiry expiry) {
-        if (expiry.isRetentionShortened()) {
-            nextPurgeNanos = System.nanoTime();
+    private void startMaintenance() {
+        if (System.nanoTime() - nextMaintenanceNanos >= 0 && isMaintaining.compareAndSet(false, true)) {
+            submitMaintenance();
         }
-        if (isPurging
-                || System.nanoTime() - nextPurgeNanos < 0
-                || !stored.store().isPurgeDue(expiry)) {
-            return;
+    }
+
+    /** Each step is a task of its own, so that the partitions take turns. */
+    private void submitMaintenance() {
+        try {
+            threads.mergePool.execute(this::runMaintenance);
+        } catch (RejectedExecutionException fullOrShutDown) {
+            isMaintaining.set(false);
         }
-        isPurging = true;
-        threads.purgePool.execute(() -> {
-            long startNanos = System.nanoTime();
-            if (!tryRun(Work.PURGE, () -> stored.store().purgeRecords(expiry))) {
-                nextPurgeNanos = startNanos + PURGE_RETRY_FACTOR * (System.nanoTime() - startNanos);
-            }
-            isPurging = false;
-        });
+    }
+
+    /** A failed step changes nothing. Its retries take a bounded share of the time, since each can fill the disk. */
+    private void runMaintenance() {
+        long startNanos = System.nanoTime();
+        Boolean hasRun = tryCompute(Work.MAINTENANCE, stored.store()::tryRunMaintenance);
+        if (hasRun == null) {
+            nextMaintenanceNanos = startNanos + MAINTENANCE_RETRY_FACTOR * (System.nanoTime() - startNanos);
+        }
+        if (hasRun != null && hasRun) {
+            submitMaintenance();
+        } else {
+            isMaintaining.set(false);
+        }
     }
 
     @Override

@@ -8,9 +8,10 @@ import java.util.concurrent.ExecutorService;
 /** The background threads that all partitions of a node share. */
 public final class StorageThreads implements AutoCloseable {
     /** Lookups mostly wait for the disk, so there are enough threads that one is nearly always free. */
-    private static final int LOOKUP_THREADS_PER_SHARD = 4;
+    private static final int LOOKUP_THREADS_PER_SHARD = 8;
 
     private static final int CHECKPOINT_THREAD_COUNT = 2;
+    private static final int MERGE_THREAD_COUNT = 2;
     /** {@link CheckpointTransfers} uses all of them only for copies that writes wait for. */
     private static final int FETCH_THREAD_COUNT = 8;
 
@@ -27,8 +28,8 @@ public final class StorageThreads implements AutoCloseable {
 
     final ExecutorService sendPool;
 
-    /** One thread, since each purge needs free space for a copy of its partition. */
-    final ExecutorService purgePool;
+    /** Merges indexes and compacts key state. */
+    final ExecutorService mergePool;
 
     private volatile boolean closing;
 
@@ -38,7 +39,7 @@ public final class StorageThreads implements AutoCloseable {
         lookupPool = NodeThreads.createPool(
                 NodeThreads.createFactory("lookup"),
                 LOOKUP_THREADS_PER_SHARD * shardCount,
-                queueCapacity * 2 * EngineOptions.DEFAULTS.maxPendingRequests());
+                queueCapacity * 2 * RecordReads.MAX_TASK_COUNT * EngineOptions.DEFAULTS.maxPendingRequests());
         checkpointPool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("checkpoint"), CHECKPOINT_THREAD_COUNT, queueCapacity);
         fetchPool = NodeThreads.createPool(
@@ -47,7 +48,8 @@ public final class StorageThreads implements AutoCloseable {
                 NodeThreads.createLowPriorityFactory("restore"), RESTORE_THREAD_COUNT, queueCapacity);
         sendPool =
                 NodeThreads.createPool(NodeThreads.createLowPriorityFactory("send"), SEND_THREAD_COUNT, queueCapacity);
-        purgePool = NodeThreads.createPool(NodeThreads.createLowPriorityFactory("purge"), 1, queueCapacity);
+        mergePool = NodeThreads.createPool(
+                NodeThreads.createLowPriorityFactory("merge"), MERGE_THREAD_COUNT, queueCapacity);
     }
 
     boolean isClosing() {
@@ -62,7 +64,7 @@ public final class StorageThreads implements AutoCloseable {
         pools.forEach(ExecutorService::shutdownNow);
         pools.forEach(ExecutorService::close);
         // Last, because checkpoints and fetches submit to them.
-        List<ExecutorService> laterPools = List.of(purgePool, restorePool);
+        List<ExecutorService> laterPools = List.of(mergePool, restorePool);
         laterPools.forEach(ExecutorService::shutdownNow);
         laterPools.forEach(ExecutorService::close);
     }

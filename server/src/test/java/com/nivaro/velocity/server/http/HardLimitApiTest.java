@@ -179,8 +179,9 @@ class HardLimitApiTest {
     /** Also returns true if a file disappears during the search. */
     private static boolean isInRecordFiles(String text) {
         try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path :
-                    paths.filter(path -> path.toString().endsWith(".sst")).toList()) {
+            for (Path path : paths.filter(
+                            path -> path.toString().matches(".*/partition-\\d+/(manifest|store-\\d+/(?!window).*)"))
+                    .toList()) {
                 if (Files.readString(path, StandardCharsets.ISO_8859_1).contains(text)) {
                     return true;
                 }

@@ -5,12 +5,12 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.checkpoint.FileVerifier;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
-import com.nivaro.velocity.storage.checkpoint.RecordDatabase;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
+import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.Closeable;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -162,7 +162,7 @@ public record BackupDirectory(Path root) {
     public void restoreCheckpoint(BackupCatalog catalog, int partition, PartitionStore store) throws IOException {
         Path source = getPartitionDirectory(partition);
         Path target = store.getIncomingDirectory();
-        Path records = Files.createDirectories(target.resolve(RecordDatabase.DIRECTORY_NAME));
+        Path records = Files.createDirectories(target.resolve(ReleasedManifest.DATABASE_NAME));
         for (BackupFile file : catalog.filesByPartition().get(partition)) {
             try (var output = new FileOutputStream(target.resolve(file.name()).toFile())) {
                 file.copyVerified(source, output);
@@ -190,8 +190,9 @@ public record BackupDirectory(Path root) {
 
     /** Throws unless {@code files} form a checkpoint of {@code partition} that can be opened. */
     void verifyStructure(int partition, List<BackupFile> files) throws IOException {
-        try (var links = CheckpointLinks.createLinks(getPartitionDirectory(partition), files)) {
-            FileVerifier.verifyStructure(links.directory(), partition);
+        try (var links =
+                CheckpointLinks.createLinks(getPartitionDirectory(partition), BackupFile.listStoredNames(files))) {
+            FileVerifier.verifyFiles(links.directory(), partition, _ -> false, new Pacer(Long.MAX_VALUE));
         }
     }
 
@@ -206,7 +207,7 @@ public record BackupDirectory(Path root) {
             for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
                 try (var links = CheckpointLinks.createLinks(
                         getPartitionDirectory(partition),
-                        catalog.filesByPartition().get(partition))) {
+                        BackupFile.listStoredNames(catalog.filesByPartition().get(partition)))) {
                     sum += FileVerifier.readLogIndex(links.directory(), partition);
                 }
             }

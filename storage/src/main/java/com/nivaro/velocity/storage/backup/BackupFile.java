@@ -12,14 +12,17 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.zip.CRC32C;
 
 /**
  * A file of a backup. Backups share it for as long as their sources offer a file with the same name and fingerprint.
  *
- * @param fingerprint see {@link #computeFingerprint}
+ * @param fingerprint the content hash in the manifest, or else {@link #computeFingerprint}
  * @param checksum the CRC-32C of the whole file
  */
 public record BackupFile(String name, long byteCount, long fingerprint, int checksum) {
@@ -29,16 +32,16 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
     private static final int FINGERPRINT_BYTES = 16 << 10;
 
     /**
-     * Identifies an immutable file by its size and its end, which holds a RocksDB file's unique id and a chunk file's
-     * checksum of everything. Names do not suffice: each replica numbers its own files, and again after a rebuild.
+     * Identifies an immutable file by its size and its end, which holds an index file's salted checksum or a chunk
+     * file's checksum of everything. Names do not suffice: each replica numbers its own files.
      */
-    static long computeFingerprint(Path path, Pacer pacer) throws IOException {
+    static long computeFingerprint(Path path, long byteCount, Pacer pacer) throws IOException {
         try (var content = new RandomAccessFile(path.toFile(), "r")) {
-            byte[] end = new byte[(int) Math.min(FINGERPRINT_BYTES, content.length())];
+            byte[] end = new byte[(int) Math.min(FINGERPRINT_BYTES, byteCount)];
             pacer.acquireBytes(end.length);
-            content.seek(content.length() - end.length);
+            content.seek(byteCount - end.length);
             content.readFully(end);
-            return Hashing.xxh3_64(content.length()).hashBytesToLong(end);
+            return Hashing.xxh3_64(byteCount).hashBytesToLong(end);
         }
     }
 
@@ -58,6 +61,13 @@ public record BackupFile(String name, long byteCount, long fingerprint, int chec
     /** Returns the stored name of a file without its last part, which is the checksum or {@code partial}. */
     static String formatStem(String name, long fingerprint) {
         return String.format(Locale.ROOT, "%s.%016x.", name.replace('/', '_'), fingerprint);
+    }
+
+    /** Returns a mutable map from the name of each file in its checkpoint to its stored name. */
+    static Map<String, String> listStoredNames(List<BackupFile> files) {
+        Map<String, String> storedNames = new HashMap<>();
+        files.forEach(file -> storedNames.put(file.name, file.getStoredName()));
+        return storedNames;
     }
 
     static BackupFile readFrom(ByteReader in) {

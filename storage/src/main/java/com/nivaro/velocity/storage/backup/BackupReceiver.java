@@ -6,6 +6,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.checkpoint.FileVerifier;
 import com.nivaro.velocity.storage.checkpoint.TransferFile;
 import com.nivaro.velocity.storage.checkpoint.TransferStream;
+import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -109,23 +111,35 @@ public final class BackupReceiver {
         }
         // Verifying a large file between two others could exceed the sender's timeout.
         try {
-            for (Offer offer : missingOffers) {
-                files.add(completeFile(directory, offer));
-            }
-            target.verifyStructure(partition, files);
+            verifyNewFiles(partition, files, missingOffers);
         } catch (DamagedStoreException cause) {
             stream.reportResult(false);
             throw new DamagedStoreException("the node's checkpoint is damaged: " + cause.getMessage(), cause);
+        }
+        for (Offer offer : missingOffers) {
+            files.add(completeFile(directory, offer));
         }
         Directories.syncPath(directory);
         stream.reportResult(true);
         return files;
     }
 
-    /** Verifies the file's own checksums first, so that damage on the node's disk never enters a backup. */
+    /** Verifies the files' own checksums, so that damage on the node's disk never enters a backup. */
+    private void verifyNewFiles(int partition, List<BackupFile> reusedFiles, List<Offer> newOffers) throws IOException {
+        Map<String, String> storedNames = BackupFile.listStoredNames(reusedFiles);
+        Set<String> reusedNames = Set.copyOf(storedNames.keySet());
+        newOffers.forEach(offer -> storedNames.put(offer.file.name(), offer.getStem() + PARTIAL_SUFFIX));
+        try (var links = CheckpointLinks.createLinks(target.getPartitionDirectory(partition), storedNames)) {
+            FileVerifier.verifyFiles(
+                    links.directory(), partition, name -> !reusedNames.contains(name), new Pacer(Long.MAX_VALUE));
+            if (storedNames.containsKey(BackupFile.ENTRIES_NAME)) {
+                ChunkFile.readChunks(links.directory().resolve(BackupFile.ENTRIES_NAME), _ -> {});
+            }
+        }
+    }
+
     private static BackupFile completeFile(Path directory, Offer offer) throws IOException {
         Path path = directory.resolve(offer.getStem() + PARTIAL_SUFFIX);
-        FileVerifier.verifyFile(path, offer.file.name());
         BackupFile file = offer.withChecksum(BackupFile.copyContent(path, OutputStream.nullOutputStream()));
         Files.move(path, directory.resolve(file.getStoredName()), StandardCopyOption.ATOMIC_MOVE);
         return file;

@@ -1,23 +1,23 @@
 package com.nivaro.velocity.storage.backup;
 
-import com.nivaro.velocity.storage.checkpoint.RecordDatabase;
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
+import java.util.Map;
 
 /** A temporary directory of symbolic links, which gives stored files the names that they had in their checkpoint. */
 record CheckpointLinks(Path directory) implements AutoCloseable {
     /** The links are not next to the files, because the directory of the backups may be read-only. */
-    static CheckpointLinks createLinks(Path partitionDirectory, List<BackupFile> files) throws IOException {
+    static CheckpointLinks createLinks(Path partitionDirectory, Map<String, String> storedNames) throws IOException {
         var links = new CheckpointLinks(Files.createTempDirectory("velocity-checkpoint-"));
         try {
-            Files.createDirectory(links.directory.resolve(RecordDatabase.DIRECTORY_NAME));
-            for (BackupFile file : files) {
+            Files.createDirectory(links.directory.resolve(ReleasedManifest.DATABASE_NAME));
+            for (Map.Entry<String, String> name : storedNames.entrySet()) {
                 Files.createSymbolicLink(
-                        links.directory.resolve(file.name()),
-                        partitionDirectory.resolve(file.getStoredName()).toAbsolutePath());
+                        links.directory.resolve(name.getKey()),
+                        partitionDirectory.resolve(name.getValue()).toAbsolutePath());
             }
             return links;
         } catch (IOException failure) {

@@ -1,42 +1,30 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.storage.history.segment.SegmentOptions;
 
 /**
  * The resources that the partition stores of one node share.
  *
- * @param blockCacheBytes bounds RocksDB's cached index, filter and data blocks
- * @param compactionThreadCount the number of low-priority compaction threads in the process
- * @param writeBytesPerSecond the pace of checkpoints, and separately of file deletion
+ * @param partitionCount that of the cluster
+ * @param dictionaryBytes bounds the dictionaries of each partition in memory
+ * @param writeBytesPerSecond the pace of checkpoints, and separately of loading filters and deleting files; merges get half of it
  * @param transferBytesPerSecond the pace of all checkpoint transfers together
- * @param featureGate tells which file formats may be written
  */
 public record CheckpointOptions(
-        long blockCacheBytes,
-        int compactionThreadCount,
-        long writeBytesPerSecond,
-        long transferBytesPerSecond,
-        FeatureGate featureGate) {
-    public static final CheckpointOptions DEFAULTS = new CheckpointOptions(512L << 20, 2, 256L << 20, 128L << 20);
+        int partitionCount, long dictionaryBytes, long writeBytesPerSecond, long transferBytesPerSecond) {
+    private static final long UNPACED_DICTIONARY_BYTES = 32L << 20;
 
-    /** For stores outside a running node, which write the formats of the first feature level. */
-    public CheckpointOptions(
-            long blockCacheBytes, int compactionThreadCount, long writeBytesPerSecond, long transferBytesPerSecond) {
-        this(
-                blockCacheBytes,
-                compactionThreadCount,
-                writeBytesPerSecond,
-                transferBytesPerSecond,
-                FeatureGate.FIRST_LEVEL);
+    public static CheckpointOptions createPaced(int partitionCount, long dictionaryBytes) {
+        return new CheckpointOptions(partitionCount, dictionaryBytes, 256L << 20, 128L << 20);
     }
 
-    public CheckpointOptions withFeatureGate(FeatureGate gate) {
-        return new CheckpointOptions(
-                blockCacheBytes, compactionThreadCount, writeBytesPerSecond, transferBytesPerSecond, gate);
+    /** For stores outside a running node, whose I/O delays no request. */
+    public static CheckpointOptions createUnpaced(int partitionCount) {
+        return new CheckpointOptions(partitionCount, UNPACED_DICTIONARY_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
-    public CheckpointOptions withBlockCacheBytes(long byteCount) {
-        return new CheckpointOptions(
-                byteCount, compactionThreadCount, writeBytesPerSecond, transferBytesPerSecond, featureGate);
+    SegmentOptions getSegmentOptions() {
+        return SegmentOptions.DEFAULT.withMaxDictionaryBytes(
+                Math.min(dictionaryBytes, SegmentOptions.DEFAULT.maxDictionaryBytes()));
     }
 }

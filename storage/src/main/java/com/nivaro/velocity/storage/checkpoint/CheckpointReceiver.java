@@ -68,7 +68,6 @@ final class CheckpointReceiver {
                 missingBytes -= countMissingBytes(file);
                 file.receiveContent(stream, directory.resolve(file.name()), pacer);
             }
-            Directories.syncPath(directory.resolve(RecordDatabase.DIRECTORY_NAME));
             Directories.syncPath(directory);
             installer.installFiles();
             stream.reportResult(true);
@@ -102,12 +101,10 @@ final class CheckpointReceiver {
         if (names.size() < files.size()) {
             throw new MalformedDataException("%s files have only %s names".formatted(files.size(), names.size()));
         }
-        Files.createDirectories(directory.resolve(RecordDatabase.DIRECTORY_NAME));
-        for (TransferFile existing : TransferFile.listFiles(directory)) {
-            if (!names.contains(existing.name())) {
-                Files.delete(directory.resolve(existing.name()));
-            }
+        if (names.stream().anyMatch(name -> name.contains("/"))) {
+            throw new MalformedDataException("a file is in a subdirectory, as in a checkpoint of release 0.1.0");
         }
+        Directories.deleteChildrenExcept(Files.createDirectories(directory), names);
     }
 
     private long countMissingBytes(TransferFile file) {

@@ -15,26 +15,23 @@ import org.jspecify.annotations.Nullable;
 
 /** The sending end of checkpoint transfers for one partition. Thread-safe. */
 final class CheckpointSender {
-    /** How long the snapshot of a failed transfer is kept, so that compaction does not undo the receiver's progress. */
+    /** How long the snapshot of a failed transfer is kept, so that merges do not undo the receiver's progress. */
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
 
     private final DirectoryDeleter deleter;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
 
-    /** A directory of hard links to the files of the checkpoint at log index {@code index}. */
-    record Snapshot(Path directory, long index) {}
-
     interface SnapshotFactory {
         /** Returns null if there is no checkpoint at or after {@code minimumIndex}. */
         @Nullable
-        Snapshot createSnapshot(long minimumIndex) throws IOException;
+        CheckpointSnapshot createSnapshot(long minimumIndex) throws IOException;
     }
 
     interface DirectoryDeleter {
         void deleteDirectory(Path directory) throws IOException;
     }
 
-    private record Pin(Snapshot snapshot, long startNanos) {}
+    private record Pin(CheckpointSnapshot snapshot, long startNanos) {}
 
     CheckpointSender(DirectoryDeleter deleter) {
         this.deleter = deleter;
@@ -44,24 +41,24 @@ final class CheckpointSender {
     boolean sendSnapshot(InputStream input, OutputStream output, Pacer pacer, SnapshotFactory factory)
             throws IOException {
         var stream = new TransferStream(input, output);
-        Snapshot snapshot = acquireSnapshot(receiveMinimumIndex(stream), factory);
+        CheckpointSnapshot snapshot = acquireSnapshot(receiveMinimumIndex(stream), factory);
         if (snapshot == null) {
             stream.sendMessage(encodeListing(List.of()));
             return true;
         }
         boolean isIntact;
         try {
-            List<TransferFile> files = TransferFile.listFiles(snapshot.directory);
+            List<TransferFile> files = snapshot.files();
             stream.sendMessage(encodeListing(files));
             for (TransferFile file : files) {
-                file.sendContent(stream, snapshot.directory.resolve(file.name()), pacer);
+                file.sendContent(stream, snapshot.directory().resolve(file.name()), pacer);
             }
             isIntact = stream.receiveBoolean();
         } catch (IOException failure) {
             deleteSnapshot(pin.getAndSet(new Pin(snapshot, System.nanoTime())));
             throw failure;
         }
-        deleter.deleteDirectory(snapshot.directory);
+        deleter.deleteDirectory(snapshot.directory());
         return isIntact;
     }
 
@@ -74,10 +71,11 @@ final class CheckpointSender {
         }
     }
 
-    private @Nullable Snapshot acquireSnapshot(long minimumIndex, SnapshotFactory factory) throws IOException {
+    private @Nullable CheckpointSnapshot acquireSnapshot(long minimumIndex, SnapshotFactory factory)
+            throws IOException {
         deleteExpiredSnapshot();
         Pin previous = pin.getAndSet(null);
-        if (previous != null && previous.snapshot.index >= minimumIndex) {
+        if (previous != null && previous.snapshot.index() >= minimumIndex) {
             return previous.snapshot;
         }
         deleteSnapshot(previous);
@@ -104,7 +102,7 @@ final class CheckpointSender {
 
     private void deleteSnapshot(@Nullable Pin released) throws IOException {
         if (released != null) {
-            deleter.deleteDirectory(released.snapshot.directory);
+            deleter.deleteDirectory(released.snapshot.directory());
         }
     }
 }

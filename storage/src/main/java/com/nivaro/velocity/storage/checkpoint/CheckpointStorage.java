@@ -1,14 +1,17 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.storage.file.DamagedStoreException;
-import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.IoErrorKind;
-import com.nivaro.velocity.storage.file.LocalizedNames;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.HistoryResources;
+import com.nivaro.velocity.storage.history.index.FilterCache;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,57 +24,74 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStorage.class);
 
-    /** Two rounds of compaction read and write a record four times, and records are over half of a checkpoint. */
-    private static final int COMPACTION_BYTES_PER_CHECKPOINT_BYTE = 3;
-
-    private static final long MIN_COMPACTION_BYTES_PER_SECOND = 48L << 20;
-    private static final double AVERAGING_SECONDS = 30;
     private static final Pattern PARTITION_NAME = Pattern.compile("partition-(\\d{1,4})(\\.damaged)?");
 
     private final Path directory;
-    private final RocksResources rocksResources;
-    private final Pacer writePacer;
-    private final Pacer transferPacer;
+    private final int partitionCount;
     private final DeferredFileDeleter fileDeleter;
+    private final Pacer filterPacer;
+    private final StoreContext context;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
-    private volatile long filterBudgetBytes = Long.MAX_VALUE;
-    private long sampledCheckpointBytes;
-    private double checkpointBytesPerSecond;
 
     /** Creates {@code directory} if it is absent. */
     public CheckpointStorage(Path directory, CheckpointOptions options) throws IOException {
         this.directory = Files.createDirectories(directory.toAbsolutePath());
         Directories.syncPath(this.directory.resolve(".."));
-        RocksLibrary.loadLibrary();
-        rocksResources = new RocksResources(options, DirectFiles.supportsDirectIo(this.directory));
-        writePacer = new Pacer(options.writeBytesPerSecond());
-        transferPacer = new Pacer(options.transferBytesPerSecond());
+        partitionCount = options.partitionCount();
         fileDeleter =
                 new DeferredFileDeleter(this.directory.resolve("trash"), new Pacer(options.writeBytesPerSecond()));
+        var writePacer = new Pacer(options.writeBytesPerSecond());
+        filterPacer = new Pacer(options.writeBytesPerSecond());
+        var mergePacer = new Pacer(options.writeBytesPerSecond() / 2);
+        context = new StoreContext(
+                new HistoryResources(options.getSegmentOptions(), writePacer, mergePacer, new SecureRandom()),
+                new StoreMigrator(options, this.directory.toFile()::getUsableSpace),
+                writePacer,
+                new Pacer(options.transferBytesPerSecond()),
+                fileDeleter);
     }
 
     /**
-     * Opens or creates the store of a partition. A damaged one is set aside, in case no replica has a better copy, and
-     * replaced by an empty one that reports {@link PartitionStore#wasDamaged}.
+     * Opens or creates the store of a partition, and migrates one of release 0.1.0. A damaged one is {@linkplain
+     * #resetPartition reset}.
      */
     public PartitionStore openPartition(int partition) throws IOException {
-        PartitionPaths paths = getPaths(partition);
-        PartitionStore store;
         try {
-            store = openStore(partition, paths, false);
+            return openStore(partition, false);
         } catch (DamagedStoreException damage) {
-            LOGGER.error("Partition {} restarts empty; its files move to {}", partition, paths.getQuarantine(), damage);
-            fileDeleter.discardPath(paths.getQuarantine());
-            Directories.renameDurably(paths.root(), paths.getQuarantine());
-            store = openStore(partition, paths, true);
+            return resetPartition(partition, damage);
         }
-        stores.put(partition, store);
-        return store;
     }
 
-    /** Limits the growth of the key filters. Each open store gets an equal share of {@code byteCount}. */
-    public void setFilterBudgetBytes(long byteCount) {
-        filterBudgetBytes = byteCount;
+    /**
+     * Sets a damaged store aside, in case no replica has a better copy, and returns an empty one that reports {@link
+     * PartitionStore#wasDamaged}.
+     */
+    public PartitionStore resetPartition(int partition, DamagedStoreException damage) throws IOException {
+        closeStore(partition);
+        PartitionPaths paths = getPaths(partition);
+        LOGGER.error("Partition {} restarts empty; its files move to {}", partition, paths.getQuarantine(), damage);
+        fileDeleter.discardPath(paths.getQuarantine());
+        Directories.renameDurably(paths.root(), paths.getQuarantine());
+        return openStore(partition, true);
+    }
+
+    /** Returns the filters of all stores. Its budget is 0 until it is set. */
+    public FilterCache getFilterCache() {
+        return context.history().getFilterCache();
+    }
+
+    /** Loads or unloads some planes of the filters, and returns whether more are due. */
+    public boolean tryLoadFilterPlanes() throws InterruptedIOException {
+        return getFilterCache().rebalance(filterPacer);
+    }
+
+    /** Adds the figures of all stores. Does not block. */
+    public void addCounters(Map<String, Long> counters) {
+        Map<String, Long> sums = new HashMap<>();
+        stores.values().forEach(store -> store.addCounters(sums));
+        counters.putAll(sums);
+        context.history().addCounters(counters);
     }
 
     /** Returns the partitions that have a directory in {@code directory}, or what an interrupted deletion has left. */
@@ -96,10 +116,7 @@ public final class CheckpointStorage implements AutoCloseable {
 
     /** Closes the partition's store if it is open, and discards its files. A crash leaves all of them or none in use. */
     public void deletePartition(int partition) throws IOException {
-        PartitionStore store = stores.remove(partition);
-        if (store != null) {
-            store.close();
-        }
+        closeStore(partition);
         PartitionPaths paths = getPaths(partition);
         fileDeleter.discardPath(paths.getQuarantine());
         if (Files.exists(paths.root())) {
@@ -108,49 +125,38 @@ public final class CheckpointStorage implements AutoCloseable {
         }
     }
 
-    /**
-     * Paces compactions just fast enough to keep up with checkpoints: a burst at the disk's speed would delay the
-     * write-ahead log. Call it once per second, from one thread at a time.
-     */
-    public void adjustCompactionRate() {
-        long checkpointBytes = writePacer.getAcquiredBytes();
-        double newBytes = (double) (checkpointBytes - sampledCheckpointBytes);
-        sampledCheckpointBytes = checkpointBytes;
-        checkpointBytesPerSecond += (newBytes - checkpointBytesPerSecond) / AVERAGING_SECONDS;
-        rocksResources.setCompactionRate(Math.max(MIN_COMPACTION_BYTES_PER_SECOND, (long)
-                (COMPACTION_BYTES_PER_CHECKPOINT_BYTE * checkpointBytesPerSecond)));
-    }
-
     /** Closes every partition store too, after its current checkpoint and lookups. */
     @Override
     public void close() {
         stores.values().forEach(PartitionStore::close);
         fileDeleter.close();
-        rocksResources.close();
+        context.history().close();
     }
 
     private PartitionPaths getPaths(int partition) {
         return new PartitionPaths(directory.resolve("partition-" + partition));
     }
 
-    private PartitionStore openStore(int partition, PartitionPaths paths, boolean wasDamaged) throws IOException {
+    private void closeStore(int partition) {
+        PartitionStore store = stores.remove(partition);
+        if (store != null) {
+            store.close();
+        }
+    }
+
+    private PartitionStore openStore(int partition, boolean wasDamaged) throws IOException {
+        PartitionPaths paths = getPaths(partition);
         if (!Files.exists(paths.root())) {
             // A partition directory never exists without a manifest, so a missing manifest is damage.
             Path temporaryDirectory = Files.createDirectories(paths.getTemporaryRoot());
-            Manifest.createEmpty(partition).writeTo(temporaryDirectory, writePacer);
+            Manifest.createEmpty(partition, context.history().createEmptyState(partitionCount))
+                    .writeTo(temporaryDirectory, context.writePacer());
             Directories.renameDurably(temporaryDirectory, paths.root());
         }
         try {
-            LocalizedNames.renameFiles(paths.root());
-            return new PartitionStore(
-                    partition,
-                    paths,
-                    rocksResources.getOptions(),
-                    writePacer,
-                    transferPacer,
-                    fileDeleter,
-                    () -> filterBudgetBytes / Math.max(1, stores.size()),
-                    wasDamaged);
+            var store = new PartitionStore(partition, paths, context, wasDamaged);
+            stores.put(partition, store);
+            return store;
         } catch (IOException failure) {
             throw IoErrorKind.translateFailure(paths.root(), failure);
         }

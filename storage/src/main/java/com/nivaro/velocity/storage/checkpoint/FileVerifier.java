@@ -1,55 +1,60 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
 import com.nivaro.velocity.storage.file.ChunkFile;
-import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.IOException;
-import java.nio.file.Files;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import org.rocksdb.Options;
-import org.rocksdb.RocksDBException;
-import org.rocksdb.SstFileReader;
+import java.util.Objects;
+import java.util.function.Predicate;
 
-/** Checks the files of a copy of a checkpoint, without changing them. */
+/** Checks a directory that holds a copy of a checkpoint, of this release or of 0.1.0, without changing it. */
 public final class FileVerifier {
     private FileVerifier() {}
 
-    /** Reads {@code path} in full. {@code name} is its name within the checkpoint, which gives its format. */
-    public static void verifyFile(Path path, String name) throws IOException {
-        if (name.endsWith(".sst")) {
-            RocksLibrary.loadLibrary();
-            try (var options = new Options();
-                    var reader = new SstFileReader(options)) {
-                reader.open(path.toString());
-                reader.verifyChecksum();
-            } catch (RocksDBException cause) {
-                throw RecordDatabase.translateFailure(cause);
-            }
-        } else if (!name.startsWith(RecordDatabase.DIRECTORY_NAME)) {
-            ChunkFile.readChunks(path, _ -> {});
-        }
-    }
-
     /**
-     * Checks that the checkpoint of {@code partition} in {@code directory} can be opened. This covers RocksDB's own
-     * files, which {@link #verifyFile} skips, and reads no data block of a table but one.
+     * Checks that the checkpoint of {@code partition} has all its files, and reads in full those whose names {@code
+     * fileNames} accepts.
      */
-    public static void verifyStructure(Path directory, int partition) throws IOException {
+    public static void verifyFiles(Path directory, int partition, Predicate<String> fileNames, Pacer pacer)
+            throws IOException {
+        ReleasedManifest released = ReleasedManifest.findIn(directory, partition);
+        if (released != null) {
+            released.verifyFiles(directory, fileNames);
+            return;
+        }
         Manifest manifest = Manifest.readFrom(directory, partition);
-        for (String name : manifest.listFileNames()) {
-            if (!Files.exists(directory.resolve(name))) {
-                throw new DamagedStoreException(directory.resolve(name) + " is missing");
+        manifest.requireFiles(directory);
+        for (WindowSegment segment : manifest.windowSegments()) {
+            if (fileNames.test(segment.getFileName())) {
+                verifyChunks(directory.resolve(segment.getFileName()), pacer);
             }
         }
-        // RocksDB takes damage at the end of a MANIFEST for an interrupted write, and opens an earlier state.
-        long sequence = RecordDatabase.readSequenceOfCopy(directory.resolve(RecordDatabase.DIRECTORY_NAME));
-        if (sequence != manifest.recordSequence()) {
-            throw new DamagedStoreException("%s has the records of sequence=%s, expected %s"
-                    .formatted(directory, sequence, manifest.recordSequence()));
-        }
+        manifest.history().verifyFiles(directory, fileNames, pacer);
     }
 
     /** Returns the log index of the checkpoint of {@code partition} in {@code directory}. */
     public static long readLogIndex(Path directory, int partition) throws IOException {
-        return Manifest.readFrom(directory, partition).getIndex();
+        ReleasedManifest released = ReleasedManifest.findIn(directory, partition);
+        return released != null
+                ? released.getIndex()
+                : Manifest.readFrom(directory, partition).getIndex();
+    }
+
+    static void verifyChunks(Path path, Pacer pacer) throws IOException {
+        try {
+            ChunkFile.readChunks(path, chunk -> {
+                try {
+                    pacer.acquireBytes(chunk.length);
+                } catch (InterruptedIOException interruption) {
+                    throw new UncheckedIOException(interruption);
+                }
+            });
+        } catch (UncheckedIOException interruption) {
+            throw Objects.requireNonNull(interruption.getCause());
+        }
     }
 }

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -9,51 +8,53 @@ import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.HistoryState;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The root of a partition's durable state. Replacing this file commits a checkpoint or a transfer.
+ * The root of a partition's durable state. Replacing this file commits a checkpoint, a merge or a transfer.
  *
  * @param storeNumber names the directory that holds all other files
- * @param sequence the number of checkpoints so far; each one names its files after it
- * @param recordSequence the sequence of the last checkpoint that had records, or 0
- * @param purgeTime the log time at which a {@link StorePurge} is due; the file omits {@link RecordExpiry#NEVER}
+ * @param sequence the number of checkpoints so far; each one names its window segment after it
  */
 record Manifest(
         int partition,
         long storeNumber,
         long sequence,
-        long recordSequence,
         List<WindowSegment> windowSegments,
-        List<FilterStage> filterStages,
-        @Nullable StoredCheckpoint checkpoint,
-        long purgeTime) {
+        HistoryState history,
+        @Nullable StoredCheckpoint checkpoint) {
     static final String FILE_NAME = "manifest";
 
-    /** Covers every file that the manifest refers to. */
-    private static final int FORMAT_VERSION = 1;
+    /** Covers every file that the manifest refers to. {@link ReleasedManifest} reads version 1. */
+    private static final int FORMAT_VERSION = 2;
 
-    record WindowSegment(long sequence, long expiryTime) {
-        String getFileName() {
+    record WindowSegment(long sequence, long expiryTime, long byteCount) {
+        static String formatFileName(long sequence) {
             return "window-" + sequence;
+        }
+
+        String getFileName() {
+            return formatFileName(sequence);
         }
     }
 
-    static Manifest createEmpty(int partition) {
-        return new Manifest(partition, 1, 0, 0, List.of(), List.of(), null, RecordExpiry.NEVER);
+    static Manifest createEmpty(int partition, HistoryState history) {
+        return new Manifest(partition, 1, 0, List.of(), history, null);
     }
 
     Manifest withStoreNumber(long number) {
-        return new Manifest(
-                partition, number, sequence, recordSequence, windowSegments, filterStages, checkpoint, purgeTime);
+        return new Manifest(partition, number, sequence, windowSegments, history, checkpoint);
     }
 
-    String getStoreName() {
-        return "store-" + storeNumber;
+    Manifest withHistory(HistoryState next) {
+        return new Manifest(partition, storeNumber, sequence, windowSegments, next, checkpoint);
     }
 
     /** Returns the log index of the checkpoint, or -1 if there is none. */
@@ -61,32 +62,39 @@ record Manifest(
         return checkpoint == null ? -1 : checkpoint.point().index();
     }
 
-    /** Returns the names of the window and filter files in the store directory. */
-    List<String> listFileNames() {
-        List<String> names = new ArrayList<>();
-        windowSegments.forEach(segment -> names.add(segment.getFileName()));
-        for (int i = 0; i < filterStages.size(); i++) {
-            names.addAll(filterStages.get(i).listFileNames(i));
+    /** Returns the committed length of each file in the store directory by name. A file may be longer. */
+    Map<String, Long> listFiles() {
+        Map<String, Long> files = new TreeMap<>(history.listFiles());
+        windowSegments.forEach(segment -> files.put(segment.getFileName(), segment.byteCount));
+        return files;
+    }
+
+    /** Throws, without reading any content, if a file is missing from {@code directory} or too short. */
+    void requireFiles(Path directory) throws IOException {
+        for (Map.Entry<String, Long> file : listFiles().entrySet()) {
+            Path path = directory.resolve(file.getKey());
+            if (!Files.isRegularFile(path) || Files.size(path) < file.getValue()) {
+                throw new DamagedStoreException(
+                        "%s is missing or has less than %s bytes".formatted(path, file.getValue()));
+            }
         }
-        return names;
     }
 
     /** Replaces the manifest in {@code directory} atomically and durably. */
     void writeTo(Path directory, Pacer pacer) throws IOException {
         var out = new ByteWriter().writeInt(FORMAT_VERSION).writeVarLong(partition);
-        out.writeVarLong(storeNumber).writeVarLong(sequence).writeVarLong(recordSequence);
+        out.writeVarLong(storeNumber).writeVarLong(sequence);
         out.writeList(
                 windowSegments,
-                (segment, _) -> out.writeVarLong(segment.sequence).writeLong(segment.expiryTime));
-        out.writeList(filterStages, FilterStage::writeTo);
+                (segment, _) -> out.writeVarLong(segment.sequence)
+                        .writeLong(segment.expiryTime)
+                        .writeVarLong(segment.byteCount));
+        history.write(out);
         out.writeBoolean(checkpoint != null);
         if (checkpoint != null) {
             RecoveryPoint point = checkpoint.point();
             out.writeVarLong(point.index()).writeVarLong(point.epoch()).writeSizedBytes(point.configuration());
             out.writeSizedBytes(checkpoint.metadata());
-        }
-        if (purgeTime != RecordExpiry.NEVER) {
-            out.writeLong(purgeTime);
         }
         Path temporaryPath = directory.resolve(FILE_NAME + ".tmp");
         ChunkFile.writeChunks(temporaryPath, List.of(out.toByteArray()), pacer);
@@ -102,8 +110,8 @@ record Manifest(
         try {
             int version = in.readInt();
             if (version != FORMAT_VERSION) {
-                throw new IOException(
-                        "%s has format version %s; this release reads %s".formatted(path, version, FORMAT_VERSION));
+                throw new IOException("%s has format version %s; this release reads 1 to %s"
+                        .formatted(path, version, FORMAT_VERSION));
             }
             int partition = in.readVarInt();
             if (partition != expectedPartition) {
@@ -113,11 +121,9 @@ record Manifest(
                     partition,
                     in.readVarLong(),
                     in.readVarLong(),
-                    in.readVarLong(),
-                    in.readList(_ -> new WindowSegment(in.readVarLong(), in.readLong())),
-                    in.readList(FilterStage::readFrom),
-                    in.readBoolean() ? readCheckpoint(in) : null,
-                    in.hasRemaining() ? in.readLong() : RecordExpiry.NEVER);
+                    in.readList(_ -> new WindowSegment(in.readVarLong(), in.readLong(), in.readVarLong())),
+                    HistoryState.read(in),
+                    in.readBoolean() ? readCheckpoint(in) : null);
             in.requireEnd();
             return manifest;
         } catch (MalformedDataException cause) {

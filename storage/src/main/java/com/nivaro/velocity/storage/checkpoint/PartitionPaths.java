@@ -8,10 +8,11 @@ import java.util.Set;
 
 /** The layout of one partition's directory, as given in {@code docs/storage.md}. */
 record PartitionPaths(Path root) {
+    private static final String STORE_PREFIX = "store-";
     private static final String INCOMING_NAME = "incoming";
 
-    Path getStore(Manifest manifest) {
-        return root.resolve(manifest.getStoreName());
+    Path getStore(long storeNumber) {
+        return root.resolve(STORE_PREFIX + storeNumber);
     }
 
     Path getIncoming() {
@@ -35,7 +36,7 @@ record PartitionPaths(Path root) {
     }
 
     /** Deletes what an earlier process left behind, except for the files of an interrupted incoming transfer. */
-    void deleteObsoleteFiles(Manifest manifest) throws IOException {
-        Directories.deleteChildrenExcept(root, Set.of(Manifest.FILE_NAME, manifest.getStoreName(), INCOMING_NAME));
+    void deleteObsoleteFiles(long storeNumber) throws IOException {
+        Directories.deleteChildrenExcept(root, Set.of(Manifest.FILE_NAME, STORE_PREFIX + storeNumber, INCOMING_NAME));
     }
 }

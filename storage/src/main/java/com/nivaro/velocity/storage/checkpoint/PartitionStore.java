@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -10,6 +9,8 @@ import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.DiskReserve;
 import com.nivaro.velocity.storage.file.IoErrorKind;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.HistoryUpdate;
+import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -17,14 +18,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Options;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,11 +38,7 @@ public final class PartitionStore implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionStore.class);
 
     private final PartitionPaths paths;
-    private final Options rocksOptions;
-    private final Pacer writePacer;
-    private final Pacer transferPacer;
-    private final DeferredFileDeleter fileDeleter;
-    private final LongSupplier filterLimitBytes;
+    private final StoreContext context;
     private final boolean wasDamaged;
     private final CheckpointSender sender;
     private final CheckpointReceiver receiver;
@@ -52,50 +48,31 @@ public final class PartitionStore implements AutoCloseable {
     /** Keeps {@link #store} open during lookups. It is held exclusively only to assign that field. */
     private final ReadWriteLock storeLock = new ReentrantReadWriteLock();
 
-    private @Nullable StoreDirectory store;
+    private volatile @Nullable StoreDirectory store;
     private volatile Manifest manifest;
     private volatile boolean hasDamage;
     /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
     private boolean isManifestDurable = true;
 
-    /** The running purge of {@link #store}. Guarded by {@link #updateLock}. */
-    private @Nullable StorePurge purge;
-
-    /** That of the last checkpoint that shortened a retention. Guarded by {@link #updateLock}. */
-    private @Nullable RecordExpiry shortenedExpiry;
-
     private interface StoreAction<T extends @Nullable Object> {
         T applyTo(StoreDirectory store) throws IOException;
     }
 
-    PartitionStore(
-            int partition,
-            PartitionPaths paths,
-            Options rocksOptions,
-            Pacer writePacer,
-            Pacer transferPacer,
-            DeferredFileDeleter fileDeleter,
-            LongSupplier filterLimitBytes,
-            boolean wasDamaged)
-            throws IOException {
+    PartitionStore(int partition, PartitionPaths paths, StoreContext context, boolean wasDamaged) throws IOException {
         this.paths = paths;
-        this.rocksOptions = rocksOptions;
-        this.writePacer = writePacer;
-        this.transferPacer = transferPacer;
-        this.fileDeleter = fileDeleter;
-        this.filterLimitBytes = filterLimitBytes;
+        this.context = context;
         this.wasDamaged = wasDamaged;
         if (Files.exists(paths.getDamageMarker())) {
             throw new DamagedStoreException(paths.getDamageMarker() + " records damage that an earlier process found");
         }
+        migrateIfReleased(partition);
         manifest = Manifest.readFrom(paths.root(), partition);
         // A killed process may have renamed the manifest without syncing the directory.
         Directories.syncPath(paths.root());
-        paths.deleteObsoleteFiles(manifest);
-        sender = new CheckpointSender(fileDeleter::discardPath);
+        paths.deleteObsoleteFiles(manifest.storeNumber());
+        sender = new CheckpointSender(context.fileDeleter()::discardPath);
         receiver = new CheckpointReceiver(paths.getIncoming());
-        store = StoreDirectory.openDirectory(
-                paths.getStore(manifest), manifest, rocksOptions, writePacer, fileDeleter, filterLimitBytes);
+        store = openDirectory(manifest);
     }
 
     /** Returns whether opening found damage and reset the partition to empty. */
@@ -123,19 +100,11 @@ public final class PartitionStore implements AutoCloseable {
         return damage;
     }
 
-    /**
-     * Returns false only for keys that no checkpoint has stored; about 0.1% of absent keys get true. Does not block or
-     * read the disk, so a shard thread may call it.
-     */
+    /** Returns false only for keys that no checkpoint has stored. Does not block, so a shard thread may call it. */
     public boolean[] queryFilter(List<byte[]> keys) {
-        if (storeLock.readLock().tryLock()) {
-            try {
-                if (store != null) {
-                    return store.queryFilter(keys);
-                }
-            } finally {
-                storeLock.readLock().unlock();
-            }
+        StoreDirectory current = store;
+        if (current != null) {
+            return current.history().queryFilter(keys);
         }
         boolean[] matches = new boolean[keys.size()];
         Arrays.fill(matches, true);
@@ -144,13 +113,13 @@ public final class PartitionStore implements AutoCloseable {
 
     /** Returns the value of each key, or null where it is absent. Never waits for a checkpoint or a transfer. */
     public List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
-        return callWithLock(storeLock.readLock(), current -> current.readRecords(keys));
+        return callWithLock(storeLock.readLock(), current -> current.history().readRecords(keys));
     }
 
     /** Never waits for a checkpoint or a transfer. */
     public void scanRecords(RecordScan scan) throws IOException {
         callWithLock(storeLock.readLock(), current -> {
-            current.getDatabase().scanRecords(scan);
+            current.history().scanEvents(scan);
             return true;
         });
     }
@@ -160,27 +129,12 @@ public final class PartitionStore implements AutoCloseable {
      * the store is already at or beyond {@code point}, as it is after a newer checkpoint was received.
      */
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut) throws IOException {
-        callWithLock(updateLock, current -> {
-            completeCheckpoint(current);
+        runUpdate(current -> {
             if (point.index() > manifest.getIndex()) {
-                try {
-                    commitManifest(current.prepareCheckpoint(manifest, point, cut));
-                } catch (IOException failure) {
-                    if (IoErrorKind.classifyFailure(failure) == IoErrorKind.NO_SPACE) {
-                        // Discards the partial files, so that they do not keep the last free space from the WAL.
-                        completeCheckpoint(current);
-                    }
-                    throw failure;
-                }
-                if (cut.recordExpiry().isRetentionShortened()) {
-                    // A purge with the longer retention would replace the purge time that is now due.
-                    purge = null;
-                    shortenedExpiry = cut.recordExpiry();
-                }
-                if (purge != null && manifest.recordSequence() == manifest.sequence()) {
-                    purge.addCheckpoint(current.getRecordFile(manifest.sequence()));
-                }
-                completeCheckpoint(current);
+                Manifest next = current.prepareWindows(manifest, point, cut, context.writePacer());
+                current.history()
+                        .appendRecords(
+                                cut.records(), cut.recordExpiry(), state -> commitFiles(next.withHistory(state)));
             }
             return true;
         });
@@ -188,37 +142,52 @@ public final class PartitionStore implements AutoCloseable {
         receiver.deleteExpiredFiles();
     }
 
-    /** Returns whether {@link #purgeRecords} is due. Does not block. */
-    public boolean isPurgeDue(RecordExpiry expiry) {
-        return expiry.logTime() >= manifest.purgeTime();
+    /**
+     * Runs one step of a merge of the index or of a compaction of key state, and returns false if none is due. Lookups
+     * continue throughout, and checkpoints wait only for its end. After an exception the store has the same content.
+     */
+    public boolean tryRunMaintenance() throws IOException {
+        StoreDirectory started = store;
+        if (started == null || hasDamage) {
+            return false;
+        }
+        HistoryUpdate update;
+        try {
+            update = started.history().prepareMaintenance();
+        } catch (IOException failure) {
+            // The update deletes the partial files. A failure of a store that has been replaced is none of this one.
+            return started.equals(store)
+                    && runUpdate(current -> {
+                        if (current.equals(started)) {
+                            throw failure;
+                        }
+                        return false;
+                    });
+        }
+        if (update == null) {
+            return false;
+        }
+        try (update) {
+            runUpdate(current -> {
+                // Closing it here lets this update delete its files.
+                try (update) {
+                    if (current.equals(started)) {
+                        update.applyUpdate(state -> commitFiles(manifest.withHistory(state)));
+                    }
+                }
+                return true;
+            });
+        }
+        return true;
     }
 
-    /**
-     * Replaces this store, atomically and durably, with a copy that lacks the expired records. Lookups continue
-     * throughout, and checkpoints wait only for the last step. After an exception the store has the same content.
-     *
-     * @param expiry that of a checkpoint which this store has written
-     */
-    public void purgeRecords(RecordExpiry expiry) throws IOException {
-        Path directory = Files.createTempDirectory(paths.root(), "purge-");
-        try (StorePurge started = callWithLock(updateLock, current -> {
-            completeCheckpoint(current);
-            RecordExpiry latest =
-                    shortenedExpiry != null && shortenedExpiry.logTime() >= expiry.logTime() ? shortenedExpiry : expiry;
-            purge = new StorePurge(current, directory, rocksOptions, latest, transferPacer, filterLimitBytes);
-            return purge;
-        })) {
-            started.copyDatabase();
-            started.copyCheckpoints();
-            started.copyCheckpoints();
-            installPurge(started);
-        } catch (DamagedStoreException damage) {
-            // Throws if the damage is in the files that this store shares with the purge.
-            verifyChecksums();
-            throw new IOException("the copy in %s is damaged".formatted(directory), damage);
-        } finally {
-            endPurge();
-            fileDeleter.discardPath(directory);
+    /** Adds this store's figures to the sums in {@code counters}. Does not block. */
+    public void addCounters(Map<String, Long> counters) {
+        StoreDirectory current = store;
+        if (current != null) {
+            current.history().addCounters(counters);
+            manifest.windowSegments()
+                    .forEach(segment -> counters.merge("stored_window_bytes", segment.byteCount(), Long::sum));
         }
     }
 
@@ -230,19 +199,19 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /**
-     * Returns a directory of hard links to the files of the last checkpoint, which must be at {@code minimumIndex} or
-     * later. The caller passes it to {@link #discardSnapshot} after use.
+     * Returns a snapshot of the last checkpoint, which must be at {@code minimumIndex} or later. The caller passes it
+     * to {@link #discardSnapshot} after use.
      */
-    public Path linkCheckpoint(long minimumIndex) throws IOException {
-        CheckpointSender.Snapshot snapshot = createSnapshot(minimumIndex);
+    public CheckpointSnapshot linkCheckpoint(long minimumIndex) throws IOException {
+        CheckpointSnapshot snapshot = createSnapshot(minimumIndex);
         if (snapshot == null) {
             throw new IOException("%s has no checkpoint at index=%s or later".formatted(paths.root(), minimumIndex));
         }
-        return snapshot.directory();
+        return snapshot;
     }
 
     public Pacer getTransferPacer() {
-        return transferPacer;
+        return context.transferPacer();
     }
 
     /**
@@ -271,20 +240,35 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    /** Reads every file in full, without pacing. */
+    /** Reads every file in full, without pacing, and records any damage. */
     public void verifyChecksums() throws IOException {
-        callWithLock(updateLock, current -> {
-            current.verifyChecksums(manifest);
-            CheckpointSender.Snapshot snapshot = createSnapshot(0);
-            if (snapshot != null) {
-                try {
-                    verifyStructure(snapshot);
-                } finally {
-                    discardSnapshot(snapshot.directory());
-                }
-            }
-            return true;
-        });
+        try {
+            verifyFiles(new Pacer(Long.MAX_VALUE));
+        } catch (DamagedStoreException damage) {
+            recordDamage(damage);
+            throw damage;
+        }
+    }
+
+    /**
+     * Reads every file of the last checkpoint, and delays neither lookups nor later checkpoints. It does not record
+     * damage of their content.
+     *
+     * @throws DamagedStoreException if a file is missing, unreadable or fails a checksum
+     */
+    public void verifyFiles(Pacer pacer) throws IOException {
+        CheckpointSnapshot snapshot = createSnapshot(0);
+        if (snapshot == null) {
+            return;
+        }
+        try {
+            FileVerifier.verifyChunks(paths.root().resolve(Manifest.FILE_NAME), pacer);
+            FileVerifier.verifyFiles(snapshot.directory(), manifest.partition(), _ -> true, pacer);
+        } catch (IOException failure) {
+            throw IoErrorKind.translateFailure(snapshot.directory(), failure);
+        } finally {
+            discardSnapshot(snapshot);
+        }
     }
 
     /** Returns whether damage has been found since the last {@link #receiveCheckpoint}. Does not block. */
@@ -297,63 +281,32 @@ public final class PartitionStore implements AutoCloseable {
         hasDamage = true;
     }
 
-    /** Verifies the files that only the next start would read. Records no damage. */
-    void verifyStructure(CheckpointSender.Snapshot snapshot) throws IOException {
-        FileVerifier.verifyStructure(snapshot.directory(), manifest.partition());
-        updateLock.lock();
-        try {
-            getOpenStore();
-            RecordDatabase.verifyCurrentFile(paths.getStore(manifest).resolve(RecordDatabase.DIRECTORY_NAME));
-        } finally {
-            updateLock.unlock();
-        }
-    }
-
     /** Returns the directory whose files {@link #installIncoming} installs. */
     public Path getIncomingDirectory() {
         return paths.getIncoming();
     }
 
-    CheckpointSender.@Nullable Snapshot createSnapshot(long minimumIndex) throws IOException {
-        return this.<CheckpointSender.@Nullable Snapshot>callWithLock(updateLock, current -> {
-            if (manifest.checkpoint() == null || manifest.getIndex() < minimumIndex) {
-                return null;
-            }
-            completeCheckpoint(current);
-            Path directory = paths.createOutgoing();
-            try {
-                current.linkFiles(manifest, directory);
-                manifest.writeTo(directory, writePacer);
-            } catch (IOException failure) {
-                Directories.deleteRecursively(directory);
-                throw failure;
-            }
-            return new CheckpointSender.Snapshot(directory, manifest.getIndex());
-        });
-    }
-
     /** The directory of a snapshot holds the last links to the files that were replaced since it was created. */
-    public void discardSnapshot(Path directory) throws IOException {
-        fileDeleter.discardPath(directory);
+    public void discardSnapshot(CheckpointSnapshot snapshot) throws IOException {
+        context.fileDeleter().discardPath(snapshot.directory());
     }
 
     /** Does not use {@link #callWithLock}, because damage in the received files is not damage of this store. */
     public void installIncoming(long minimumIndex) throws IOException {
+        Path incoming = paths.getIncoming();
+        int partition = manifest.partition();
+        FileVerifier.verifyFiles(incoming, partition, _ -> true, new Pacer(Long.MAX_VALUE));
         updateLock.lock();
         try {
-            getOpenStore();
-            restoreManifest();
+            restoreManifest(getOpenStore());
             Manifest previous = manifest;
-            Manifest next = Manifest.readFrom(paths.getIncoming(), previous.partition())
-                    .withStoreNumber(previous.storeNumber() + 1);
             long requiredIndex = Math.max(minimumIndex, previous.getIndex());
-            if (next.getIndex() < requiredIndex) {
-                throw new IOException("received checkpoint has index=%s, expected %s or more"
-                        .formatted(next.getIndex(), requiredIndex));
+            long index = FileVerifier.readLogIndex(incoming, partition);
+            if (index < requiredIndex) {
+                throw new IOException(
+                        "received checkpoint has index=%s, expected %s or more".formatted(index, requiredIndex));
             }
-            Directories.deleteRecursively(paths.getStore(next));
-            Directories.renameDurably(paths.getIncoming(), paths.getStore(next));
-            replaceStore(openAndCommit(next, true));
+            replaceStore(openAndCommit(moveIncoming(partition, previous.storeNumber() + 1)));
             hasDamage = false;
             deleteReplacedFiles(previous);
         } finally {
@@ -361,47 +314,74 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    private void endPurge() {
-        updateLock.lock();
-        try {
-            purge = null;
-        } finally {
-            updateLock.unlock();
-        }
-    }
-
-    /** Does nothing if the store was closed or replaced since the purge began. */
-    private void installPurge(StorePurge started) throws IOException {
-        updateLock.lock();
-        try {
-            if (started.equals(purge)) {
-                completeCheckpoint(getOpenStore());
-                Manifest previous = manifest;
-                // Verifying the copy would hold up checkpoints for as long as it takes to read it.
-                replaceStore(openAndCommit(started.completeStore(previous, paths), false));
-                fileDeleter.discardPath(paths.getStore(previous));
+    private @Nullable CheckpointSnapshot createSnapshot(long minimumIndex) throws IOException {
+        return this.<@Nullable CheckpointSnapshot>callWithLock(updateLock, current -> {
+            if (manifest.checkpoint() == null || manifest.getIndex() < minimumIndex) {
+                return null;
             }
-        } finally {
-            updateLock.unlock();
+            Path directory = paths.createOutgoing();
+            try {
+                return CheckpointSnapshot.linkFiles(manifest, current.path(), directory, context.writePacer());
+            } catch (IOException failure) {
+                Directories.deleteRecursively(directory);
+                throw failure;
+            }
+        });
+    }
+
+    /** Replacing the manifest is the only change to what release 0.1.0 would open, so a crash before it loses nothing. */
+    private void migrateIfReleased(int partition) throws IOException {
+        ReleasedManifest released = ReleasedManifest.findIn(paths.root(), partition);
+        if (released != null) {
+            Directories.syncPath(paths.root());
+            paths.deleteObsoleteFiles(released.storeNumber());
+            Directories.deleteRecursively(paths.getIncoming());
+            ReleasedManifest.normalizeFileNames(paths.root());
+            context.migrator()
+                    .migrateStore(released, paths.getStore(released.storeNumber()), paths, released.storeNumber() + 1)
+                    .writeTo(paths.root(), context.writePacer());
         }
     }
 
-    private StoreDirectory openAndCommit(Manifest next, boolean verifiesRecords) throws IOException {
+    /** Makes the incoming files the store {@code storeNumber}, and returns its manifest. */
+    private Manifest moveIncoming(int partition, long storeNumber) throws IOException {
+        Path incoming = paths.getIncoming();
+        ReleasedManifest released = ReleasedManifest.findIn(incoming, partition);
+        if (released != null) {
+            Manifest migrated = context.migrator().migrateStore(released, incoming, paths, storeNumber);
+            Directories.deleteRecursively(incoming);
+            return migrated;
+        }
+        Manifest received = Manifest.readFrom(incoming, partition).withStoreNumber(storeNumber);
+        Directories.deleteRecursively(paths.getStore(storeNumber));
+        Directories.renameDurably(incoming, paths.getStore(storeNumber));
+        return received;
+    }
+
+    private StoreDirectory openDirectory(Manifest content) throws IOException {
+        StoreDirectory opened =
+                StoreDirectory.openDirectory(paths.getStore(content.storeNumber()), content, context.history());
+        try {
+            deleteObsoleteFiles(opened, content);
+            return opened;
+        } catch (IOException failure) {
+            opened.close();
+            throw failure;
+        }
+    }
+
+    private StoreDirectory openAndCommit(Manifest next) throws IOException {
         StoreDirectory opened = null;
         try {
-            opened = StoreDirectory.openDirectory(
-                    paths.getStore(next), next, rocksOptions, writePacer, fileDeleter, filterLimitBytes);
-            if (verifiesRecords) {
-                opened.getDatabase().verifyChecksums();
-            }
+            opened = openDirectory(next);
             commitManifest(next);
             return opened;
         } catch (IOException failure) {
             if (opened != null) {
                 opened.close();
             }
-            restoreManifest();
-            fileDeleter.discardPath(paths.getStore(next));
+            restoreManifest(getOpenStore());
+            context.fileDeleter().discardPath(paths.getStore(next.storeNumber()));
             throw failure;
         }
     }
@@ -409,43 +389,64 @@ public final class PartitionStore implements AutoCloseable {
     /** The transfer has succeeded by now, so a failure must not be reported as its failure. */
     private void deleteReplacedFiles(Manifest previous) {
         try {
-            fileDeleter.discardPath(paths.getStore(previous));
-            fileDeleter.discardPath(paths.getQuarantine());
+            context.fileDeleter().discardPath(paths.getStore(previous.storeNumber()));
+            context.fileDeleter().discardPath(paths.getQuarantine());
             Files.deleteIfExists(paths.getDamageMarker());
         } catch (IOException failure) {
             LOGGER.warn("Cannot delete the replaced files of {}", paths.root(), failure);
         }
     }
 
+    /** Runs an action that may write files and commit them, and then deletes the files that are obsolete. */
+    private boolean runUpdate(StoreAction<Boolean> action) throws IOException {
+        return callWithLock(updateLock, current -> {
+            restoreManifest(current);
+            boolean result;
+            try {
+                result = action.applyTo(current);
+            } catch (IOException failure) {
+                try {
+                    // Partial files must not keep the last free space from the WAL.
+                    restoreManifest(current);
+                    deleteObsoleteFiles(current, manifest);
+                } catch (IOException cleanupFailure) {
+                    failure.addSuppressed(cleanupFailure);
+                }
+                throw failure;
+            }
+            deleteObsoleteFiles(current, manifest);
+            return result;
+        });
+    }
+
+    private void deleteObsoleteFiles(StoreDirectory current, Manifest content) throws IOException {
+        for (Path path : current.listObsoleteFiles(content)) {
+            context.fileDeleter().discardPath(path);
+        }
+    }
+
+    /** Commits a manifest that refers to new files. */
+    private void commitFiles(Manifest next) throws IOException {
+        Directories.syncPath(paths.getStore(next.storeNumber()));
+        commitManifest(next);
+    }
+
     private void commitManifest(Manifest next) throws IOException {
         isManifestDurable = false;
-        next.writeTo(paths.root(), writePacer);
+        next.writeTo(paths.root(), context.writePacer());
         isManifestDurable = true;
         manifest = next;
     }
 
-    /** Undoes a failed commit, which must happen before any file that it referred to is deleted or rewritten. */
-    private void restoreManifest() throws IOException {
+    /** Undoes a failed update. A failed commit is undone first, before any file that it referred to is rewritten. */
+    private void restoreManifest(StoreDirectory current) throws IOException {
         if (!isManifestDurable) {
             commitManifest(manifest);
         }
-    }
-
-    private void completeCheckpoint(StoreDirectory current) throws IOException {
-        restoreManifest();
-        if (current.getDatabase().needsReopening()) {
-            storeLock.writeLock().lock();
-            try {
-                current.getDatabase().reopenDatabase();
-            } finally {
-                storeLock.writeLock().unlock();
-            }
-        }
-        current.completeCheckpoint(manifest);
+        current.history().discardPrepared();
     }
 
     private void replaceStore(@Nullable StoreDirectory next) {
-        purge = null;
         StoreDirectory previous = store;
         storeLock.writeLock().lock();
         try {

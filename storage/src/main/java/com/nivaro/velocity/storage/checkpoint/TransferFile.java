@@ -8,36 +8,20 @@ import com.nivaro.velocity.storage.file.DirectInputStream;
 import com.nivaro.velocity.storage.file.DirectOutputStream;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.file.PrivateFiles;
+import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Objects;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
-/** A file of a transferred checkpoint. {@code name} is relative to the checkpoint's directory. */
+/** A file of a transferred checkpoint. {@code name} is relative to the checkpoint's directory, where the file may be longer. */
 public record TransferFile(String name, long byteCount) {
-    private static final Pattern VALID_NAME = Pattern.compile("manifest|entries|(window|hashes|filter)-[0-9-]{1,40}|"
-            + RecordDatabase.DIRECTORY_NAME + "/\\w[\\w.-]{0,63}");
-    private static final long MAX_BYTE_COUNT = 1L << 42;
+    /** The subdirectory is that of backups of release 0.1.0. */
+    private static final Pattern VALID_NAME =
+            Pattern.compile("[a-z][a-z0-9-]{0,63}|" + ReleasedManifest.DATABASE_NAME + "/\\w[\\w.-]{0,63}");
 
-    public static List<TransferFile> listFiles(Path directory) throws IOException {
-        List<TransferFile> files = new ArrayList<>();
-        try (Stream<Path> paths = Files.walk(directory)) {
-            for (Path path : paths.filter(Files::isRegularFile).sorted().toList()) {
-                files.add(new TransferFile(directory.relativize(path).toString(), Files.size(path)));
-            }
-        } catch (UncheckedIOException failure) {
-            // The directory is deleted when its replica moves away.
-            throw Objects.requireNonNull(failure.getCause());
-        }
-        return files;
-    }
+    private static final long MAX_BYTE_COUNT = 1L << 42;
 
     public static TransferFile readFrom(ByteReader in) {
         var file = new TransferFile(in.readString(), in.readVarLong());

@@ -1,10 +1,7 @@
 package com.nivaro.velocity.storage.file;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Migrates file names whose numbers release 0.1.0 wrote in the digits of the default locale, such as Persian. */
 public final class LocalizedNames {
@@ -20,16 +17,5 @@ public final class LocalizedNames {
                 .replaceAll(
                         digit -> Integer.toString(Character.digit(digit.group().codePointAt(0), 10)));
         return normalizedName.equals(name) ? path : path.resolveSibling(normalizedName);
-    }
-
-    public static void renameFiles(Path root) throws IOException {
-        try (Stream<Path> paths = Files.walk(root)) {
-            for (Path path : paths.toList()) {
-                Path normalizedPath = normalizeDigits(path);
-                if (!normalizedPath.equals(path)) {
-                    Directories.renameDurably(path, normalizedPath);
-                }
-            }
-        }
     }
 }

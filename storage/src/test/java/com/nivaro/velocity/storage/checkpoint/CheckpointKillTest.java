@@ -12,12 +12,13 @@ import org.junit.jupiter.api.io.TempDir;
 class CheckpointKillTest {
     private static final int RECORD_COUNT = 200;
 
-    /** Writes checkpoints until it is killed, and prints the index of each one that is durable. */
+    /** Writes checkpoints and merges them until it is killed, and prints the index of each one that is durable. */
     public static void main(String[] arguments) throws IOException {
         try (var fixture = new StoreFixture(Path.of(arguments[0]), RECORD_COUNT)) {
             for (int i = 0; i < 10_000; i++) {
                 fixture.writeCheckpoint(fixture.getIndex() + 1);
                 System.out.println(fixture.getIndex());
+                fixture.runMaintenance();
             }
         }
     }
@@ -26,22 +27,12 @@ class CheckpointKillTest {
     void recoversWholeCheckpointAfterKill(@TempDir Path directory) throws Exception {
         var random = new Random(1);
         for (int round = 0; round < Integer.getInteger("velocity.killRounds", 4); round++) {
-            Process process = new ProcessBuilder(
-                            Path.of(System.getProperty("java.home"), "bin", "java")
-                                    .toString(),
-                            "--enable-native-access=ALL-UNNAMED",
-                            "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
-                            "-Djava.io.tmpdir=" + directory,
-                            "-cp",
-                            System.getProperty("java.class.path"),
-                            CheckpointKillTest.class.getName(),
-                            directory.toString())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+            Process process = StoreFixture.createProcess(CheckpointKillTest.class, directory)
                     .start();
             long durableIndex;
             try (var output = process.inputReader()) {
                 durableIndex = Long.parseLong(output.readLine());
-                Thread.sleep(Duration.ofNanos(random.nextInt(60_000_000)));
+                Thread.sleep(Duration.ofNanos(random.nextInt(400_000_000)));
             } finally {
                 process.destroyForcibly().waitFor();
             }
@@ -49,6 +40,7 @@ class CheckpointKillTest {
                 assertThat(fixture.store.wasDamaged()).isFalse();
                 assertThat(fixture.getIndex()).isGreaterThanOrEqualTo(durableIndex);
                 fixture.assertStateAt(fixture.getIndex());
+                fixture.store.verifyChecksums();
             }
         }
     }

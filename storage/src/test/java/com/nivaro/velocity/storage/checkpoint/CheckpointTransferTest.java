@@ -82,21 +82,21 @@ class CheckpointTransferTest {
 
     @Test
     void resumesPinnedSnapshotAfterCorruptedStreamAndRestart() throws Exception {
-        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, 4_500_000));
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, 3_000_000));
         target.assertStateAt(1);
         target.reopenStore();
         source.writeCheckpointsThrough(4);
 
         transferCheckpoint(2, NO_FAULT);
 
-        assertThat(receivedBytes).isLessThan(2_500_000);
+        assertThat(receivedBytes).isLessThan(2_000_000);
         target.assertStateAt(3);
     }
 
     @Test
     void resumesFromRestartedSenderAndReplacesDamagedPartialFile() throws Exception {
-        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, 4_500_000));
-        StoreFixture.flipByte(target.findFiles("filter-.*").getFirst(), 5);
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(2, 3_000_000));
+        StoreFixture.flipByte(target.findLargestFile("segment-.*"), 5);
         source.reopenStore();
         source.writeCheckpointsThrough(4);
 
@@ -107,7 +107,7 @@ class CheckpointTransferTest {
 
     @Test
     void rejectsDamagedCheckpointAndMarksOnlyTheSender() throws Exception {
-        StoreFixture.flipByte(source.findFiles(".*\\.sst").getFirst(), 500_000);
+        StoreFixture.flipByte(source.findLargestFile("segment-.*"), 500_000);
 
         assertThatIOException().isThrownBy(() -> transferCheckpoint(2, NO_FAULT));
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -29,17 +30,22 @@ class PartitionStoreTest {
     Path directory;
 
     @Test
-    void keepsStateAcrossRestartsCompactionsAndFilterStages() throws IOException {
+    void keepsStateAcrossRestartsAndMerges() throws IOException {
         try (var fixture = new StoreFixture(directory, 6_000)) {
             fixture.reopenStore();
             assertThat(fixture.store.getCheckpoint()).isNull();
             for (int index : new int[] {1, 2, 3, 11, 12, 25}) {
                 fixture.writeCheckpointsThrough(index);
+                fixture.runMaintenance();
                 fixture.assertStateAt(index);
                 fixture.reopenStore();
                 assertThat(fixture.store.wasDamaged()).isFalse();
                 fixture.assertStateAt(index);
             }
+            assertThat(fixture.getCounter("index_run_count")).isLessThan(12);
+            assertThat(fixture.findFiles("index-.*")).hasSizeLessThan(12);
+            assertThat(fixture.scanOffsets(25L << 24, Long.MIN_VALUE)).hasSize(6_000);
+            fixture.loadFilters(1 << 30);
             assertThat(IntStream.range(0, 6_000)).allMatch(i -> fixture.mayContain(StoreFixture.createKey(7, i)));
             assertThat(IntStream.range(0, 100_000)
                             .filter(i -> fixture.mayContain(StoreFixture.createKey(99, i)))
@@ -97,7 +103,7 @@ class PartitionStoreTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"manifest", "window-9", "hashes-9", "filter-.*", ".*\\.sst", "MANIFEST-.*", "CURRENT"})
+    @ValueSource(strings = {"manifest", "window-9"})
     void resetsPartitionWhenFileIsMissingTruncatedOrCorrupt(String nameRegex) throws IOException {
         for (int damageKind = 0; damageKind < 3; damageKind++) {
             try (var fixture = new StoreFixture(directory.resolve("case-" + damageKind), 2_800)) {
@@ -111,8 +117,65 @@ class PartitionStoreTest {
                     default -> StoreFixture.flipByte(path, content.length - 5);
                 }
                 fixture.reopenStore();
+                fixture.replayOrReset();
                 assertResetAndUsable(fixture);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"segment-.*", "dictionary-.*", "index-.*"})
+    void resetsPartitionWhenRecordFileIsMissingOrTruncated(String nameRegex) throws IOException {
+        for (boolean isMissing : List.of(false, true)) {
+            try (var fixture = new StoreFixture(directory.resolve("case-" + isMissing), 2_800)) {
+                fixture.writeRecords(
+                        RecordExpiry.NONE,
+                        records -> IntStream.range(0, 2_800)
+                                .forEach(i -> TestRecords.putRecord(
+                                        records,
+                                        StoreFixture.createKey(0, i),
+                                        TestRecords.createEventValue(0, i + 1))));
+                fixture.closeStorage();
+                Path path = fixture.findLargestFile(nameRegex);
+                byte[] content = Files.readAllBytes(path);
+                Files.delete(path);
+                if (!isMissing) {
+                    Files.write(path, Arrays.copyOf(content, content.length - 9));
+                }
+                fixture.reopenStore();
+                assertResetAndUsable(fixture);
+            }
+        }
+    }
+
+    @Test
+    void findsEveryKeyWithAnyFilterBudgetAndReadsNoRecordFileAtStart() throws IOException {
+        try (var fixture = new StoreFixture(directory, 50_000)) {
+            fixture.writeCheckpointsThrough(2);
+            fixture.reopenStore();
+            assertThat(fixture.getCounter("filter_bytes")).isZero();
+            assertThat(fixture.getCounter("dictionary_memory_bytes")).isZero();
+            for (long budgetBytes : new long[] {0, 1 << 30, 40_000, 0}) {
+                fixture.loadFilters(budgetBytes);
+                assertThat(fixture.getCounter("filter_bytes")).isLessThanOrEqualTo(budgetBytes);
+                assertThat(IntStream.range(0, 50_000)).allMatch(i -> fixture.mayContain(StoreFixture.createKey(1, i)));
+                fixture.assertStateAt(2);
+            }
+        }
+    }
+
+    @Test
+    void keepsItsContentWhenTheCommitOfAMergeFails() throws IOException {
+        try (var fixture = new StoreFixture(directory, 100)) {
+            fixture.writeCheckpointsThrough(20);
+            Path obstacle = fixture.getRoot().resolve("manifest.tmp");
+            Files.createDirectories(obstacle.resolve("child"));
+            assertThatIOException().isThrownBy(fixture::runMaintenance);
+            fixture.assertStateAt(20);
+            Directories.deleteRecursively(obstacle);
+            assertThat(fixture.store.tryRunMaintenance()).isTrue();
+            fixture.reopenStore();
+            fixture.assertStateAt(20);
         }
     }
 
@@ -120,7 +183,7 @@ class PartitionStoreTest {
     void recordsDamageFoundByLookupForNextOpen() throws IOException {
         try (var fixture = new StoreFixture(directory, 20_000)) {
             fixture.writeCheckpointsThrough(1);
-            StoreFixture.flipByte(fixture.findFiles(".*\\.sst").getFirst(), 200_000);
+            StoreFixture.flipByte(fixture.findLargestFile("segment-.*"), 200_000);
             fixture.reopenStore();
             assertThat(fixture.store.wasDamaged()).isFalse();
             List<byte[]> keys = IntStream.range(0, 20_000)
@@ -133,11 +196,13 @@ class PartitionStoreTest {
     }
 
     @Test
-    void recordsDamageFoundByCompactionForNextOpen() throws IOException {
+    void recordsDamageFoundByMergeForNextOpen() throws IOException {
         try (var fixture = new StoreFixture(directory, 5_000)) {
             fixture.writeCheckpointsThrough(1);
-            StoreFixture.flipByte(fixture.findFiles(".*\\.sst").getFirst(), 50_000);
-            assertThatThrownBy(() -> fixture.writeCheckpointsThrough(5_000)).isInstanceOf(DamagedStoreException.class);
+            Path index = fixture.findLargestFile("index-.*");
+            StoreFixture.flipByte(index, Files.size(index) - 100);
+            fixture.writeCheckpointsThrough(20);
+            assertThatThrownBy(fixture::runMaintenance).isInstanceOf(DamagedStoreException.class);
             fixture.reopenStore();
             assertResetAndUsable(fixture);
         }
@@ -149,9 +214,9 @@ class PartitionStoreTest {
             fixture.writeCheckpointsThrough(1);
             ChunkFile.writeChunks(
                     fixture.getRoot().resolve("manifest"),
-                    List.of(new ByteWriter().writeInt(2).toByteArray()),
+                    List.of(new ByteWriter().writeInt(3).toByteArray()),
                     new Pacer(1 << 30));
-            assertThatIOException().isThrownBy(fixture::reopenStore).withMessageContaining("format version 2");
+            assertThatIOException().isThrownBy(fixture::reopenStore).withMessageContaining("format version 3");
             assertThat(fixture.findFiles("window-1")).hasSize(1);
         }
     }

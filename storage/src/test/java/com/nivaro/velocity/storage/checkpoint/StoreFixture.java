@@ -3,17 +3,27 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 
+import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -23,11 +33,12 @@ import java.util.stream.Stream;
  */
 final class StoreFixture implements AutoCloseable {
     static final int WINDOW_COUNT = 3;
-    private static final CheckpointOptions OPTIONS = new CheckpointOptions(8 << 20, 2, 1L << 40, 1L << 40);
-    private static final byte[] SHARED_KEY = {1};
+    private static final CheckpointOptions OPTIONS = CheckpointOptions.createUnpaced(1);
+    private static final byte[] SHARED_KEY = TestRecords.createStateKey("shared");
 
     private final Path directory;
     private final int recordCount;
+    private long filterBudgetBytes = 1 << 30;
     private CheckpointStorage storage;
     PartitionStore store;
 
@@ -38,7 +49,33 @@ final class StoreFixture implements AutoCloseable {
     }
 
     static byte[] createKey(long index, int recordIndex) {
-        return new ByteWriter().writeInt(recordIndex).writeLong(index).toByteArray();
+        return TestRecords.createEventKey(0, new UUID(index, recordIndex * 0x9E3779B97F4A7C15L).toString());
+    }
+
+    /** Passes the records of checkpoint {@code index} to {@code sink}, in log order. */
+    static void createRecords(long index, int recordCount, BiConsumer<byte[], byte[]> sink) {
+        for (int i = 0; i < recordCount; i++) {
+            sink.accept(createKey(index, i), createValue(index, i));
+        }
+        sink.accept(SHARED_KEY, TestRecords.createStateValue(index));
+    }
+
+    /** Returns a process that runs {@code mainClass} with {@code directory} as its argument and temporary directory. */
+    static ProcessBuilder createProcess(Class<?> mainClass, Path directory) {
+        return new ProcessBuilder(
+                        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                        "--enable-native-access=ALL-UNNAMED",
+                        "--add-exports=java.base/jdk.internal.misc=ALL-UNNAMED",
+                        "-Djava.io.tmpdir=" + directory,
+                        "-cp",
+                        System.getProperty("java.class.path"),
+                        mainClass.getName(),
+                        directory.toString())
+                .redirectError(ProcessBuilder.Redirect.DISCARD);
+    }
+
+    private static byte[] createValue(long index, int recordIndex) {
+        return TestRecords.createEventValue(index, (index << 24) + recordIndex);
     }
 
     static void flipByte(Path path, long offset) throws IOException {
@@ -57,7 +94,60 @@ final class StoreFixture implements AutoCloseable {
     void reopenStore() throws IOException {
         closeStorage();
         storage = new CheckpointStorage(directory, OPTIONS);
+        storage.getFilterCache().setBudgetBytes(filterBudgetBytes);
         store = storage.openPartition(0);
+    }
+
+    void loadFilters(long budgetBytes) throws IOException {
+        filterBudgetBytes = budgetBytes;
+        storage.getFilterCache().setBudgetBytes(budgetBytes);
+        while (storage.tryLoadFilterPlanes()) {}
+    }
+
+    /** Reads the window segments, and resets a damaged store, as the start of a node does. */
+    void replayOrReset() throws IOException {
+        try {
+            store.replayWindowChunks(_ -> {});
+        } catch (DamagedStoreException damage) {
+            store = storage.resetPartition(0, damage);
+        }
+    }
+
+    void runMaintenance() throws IOException {
+        while (store.tryRunMaintenance()) {}
+    }
+
+    long getCounter(String name) {
+        Map<String, Long> counters = new HashMap<>();
+        storage.addCounters(counters);
+        return counters.getOrDefault(name, 0L);
+    }
+
+    /** Returns the offsets that a scan of stream 0 visits. */
+    List<Long> scanOffsets(long startOffset, long cutoff) throws IOException {
+        List<Long> offsets = new ArrayList<>();
+        store.scanRecords(new RecordScan() {
+            @Override
+            public int getStreamId() {
+                return 0;
+            }
+
+            @Override
+            public long getStartOffset() {
+                return startOffset;
+            }
+
+            @Override
+            public long getCutoff() {
+                return cutoff;
+            }
+
+            @Override
+            public boolean visitRecord(byte[] key, byte[] value) {
+                return offsets.add(EventRecord.decode(value).offset());
+            }
+        });
+        return offsets;
     }
 
     Path getRoot() {
@@ -65,11 +155,21 @@ final class StoreFixture implements AutoCloseable {
     }
 
     List<Path> findFiles(String nameRegex) throws IOException {
-        try (Stream<Path> paths = Files.walk(getRoot())) {
+        return findFiles(getRoot(), nameRegex);
+    }
+
+    static List<Path> findFiles(Path root, String nameRegex) throws IOException {
+        try (Stream<Path> paths = Files.walk(root)) {
             return paths.filter(path -> path.getFileName().toString().matches(nameRegex))
                     .sorted()
                     .toList();
         }
+    }
+
+    Path findLargestFile(String nameRegex) throws IOException {
+        return Collections.max(
+                findFiles(nameRegex),
+                Comparator.comparingLong(path -> path.toFile().length()));
     }
 
     long getIndex() {
@@ -83,17 +183,22 @@ final class StoreFixture implements AutoCloseable {
     }
 
     void writeCheckpoint(long index) throws IOException {
-        writeCheckpoint(index, new IndexExpiry(index, null));
+        writeCut(
+                index,
+                RecordExpiry.NONE,
+                records ->
+                        createRecords(index, recordCount, (key, value) -> TestRecords.putRecord(records, key, value)));
     }
 
-    void writeCheckpoint(long index, RecordExpiry expiry) throws IOException {
+    /** Writes the next checkpoint with the records that {@code source} puts. */
+    void writeRecords(RecordExpiry expiry, Consumer<RecordGeneration> source) throws IOException {
+        writeCut(getIndex() + 1, expiry, source);
+    }
+
+    private void writeCut(long index, RecordExpiry expiry, Consumer<RecordGeneration> source) throws IOException {
         try (var records = new RecordGeneration(index)) {
+            source.accept(records);
             byte[] value = encodeIndex(index);
-            for (int i = 0; i < recordCount; i++) {
-                byte[] key = createKey(index, i);
-                records.put(key, 0, key.length, value, 0, value.length);
-            }
-            records.put(SHARED_KEY, 0, 1, value, 0, value.length);
             var cut = new CheckpointCut(records, List.of(value), index + WINDOW_COUNT, index, () -> value, expiry);
             store.writeCheckpoint(new RecoveryPoint(index, index + 7, value), cut);
         }
@@ -101,24 +206,17 @@ final class StoreFixture implements AutoCloseable {
 
     /** Checks that the store holds everything through checkpoint {@code lastIndex} and nothing of the next. */
     void assertStateAt(long lastIndex) throws IOException {
-        assertStateAt(1, lastIndex);
-    }
-
-    /** Also checks that the records of the checkpoints before {@code firstIndex} are absent. */
-    void assertStateAt(long firstIndex, long lastIndex) throws IOException {
         StoredCheckpoint checkpoint = store.getCheckpoint();
         assertThat(checkpoint.point().index()).isEqualTo(lastIndex);
         assertThat(checkpoint.point().epoch()).isEqualTo(lastIndex + 7);
         assertThat(checkpoint.point().configuration()).isEqualTo(encodeIndex(lastIndex));
         assertThat(checkpoint.metadata()).isEqualTo(encodeIndex(lastIndex));
-        assertThat(store.readRecords(List.of(SHARED_KEY))).containsExactly(encodeIndex(lastIndex));
+        assertThat(store.readRecords(List.of(SHARED_KEY))).containsExactly(TestRecords.createStateValue(lastIndex));
         for (long index = 1; index <= lastIndex + 1; index++) {
-            List<byte[]> keys = new ArrayList<>();
-            for (int i = 0; i < recordCount; i += 1 + recordCount / 500) {
-                keys.add(createKey(index, i));
-            }
-            for (byte[] value : store.readRecords(keys)) {
-                assertArrayEquals(index >= firstIndex && index <= lastIndex ? encodeIndex(index) : null, value);
+            for (int i = 0; i < recordCount; i += 1 + recordCount / 100) {
+                assertArrayEquals(
+                        index <= lastIndex ? createValue(index, i) : null,
+                        store.readRecords(List.of(createKey(index, i))).getFirst());
             }
         }
         List<byte[]> chunks = new ArrayList<>();
@@ -140,7 +238,7 @@ final class StoreFixture implements AutoCloseable {
         }
     }
 
-    private static byte[] encodeIndex(long index) {
+    static byte[] encodeIndex(long index) {
         return new ByteWriter().writeLong(index).toByteArray();
     }
 }

@@ -10,7 +10,7 @@ import com.nivaro.velocity.storage.backup.BackupFile;
 import com.nivaro.velocity.storage.backup.BackupReceiver;
 import com.nivaro.velocity.storage.backup.BackupSnapshot;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
-import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.channels.Channels;
 import java.nio.channels.Pipe;
@@ -31,49 +31,67 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Backups of one store, without a cluster. */
 final class StoredBackupTest {
+    private static final int RECORD_COUNT = 1_000;
     private static final Instant NOW = Instant.parse("2027-01-08T12:00:00Z");
 
     @TempDir
     Path directory;
 
     @ParameterizedTest
-    @CsvSource({"MANIFEST-.*, 20", "MANIFEST-.*, -3", "CURRENT, 2"})
-    void findsDamageInTheFilesOfRocksDbByScrubbing(String nameRegex, long offset) throws IOException {
+    @CsvSource({"manifest, 20", "segment-.*, 20", "segment-.*, -3", "index-.*, 2", "index-.*, -3", "window-2, 6"})
+    void findsDamageInAnyFileByScrubbing(String nameRegex, long offset) throws IOException {
         try (StoreFixture fixture = createStore()) {
-            var scrubber = new StoreScrubber(1L << 40);
-            scrubber.scrubStore(fixture.store);
-            Path file = fixture.findFiles(nameRegex).getLast();
+            var pacer = new Pacer(Long.MAX_VALUE);
+            fixture.store.verifyFiles(pacer);
+            Path file = fixture.findLargestFile(nameRegex);
             StoreFixture.flipByte(file, Math.floorMod(offset, Files.size(file)));
-            assertThatThrownBy(() -> scrubber.scrubStore(fixture.store)).isInstanceOf(DamagedStoreException.class);
+
+            assertThatThrownBy(() -> fixture.store.verifyFiles(pacer)).isInstanceOf(DamagedStoreException.class);
         }
     }
 
     @Test
-    void reportsTheDeletionOfADirectoryThatIsBeingListedAsAnIoException() throws Exception {
-        for (int attempt = 0; attempt < 20; attempt++) {
-            Path snapshot = Files.createDirectory(directory.resolve("outgoing"));
-            for (int index = 0; index < 100; index++) {
-                Files.createFile(snapshot.resolve("window-" + index));
-            }
-            try (ExecutorService deleter = Executors.newSingleThreadExecutor()) {
-                var _ = deleter.submit(() -> {
-                    Directories.deleteRecursively(snapshot);
-                    return true;
-                });
-                assertThatThrownBy(() -> {
-                            while (true) {
-                                TransferFile.listFiles(snapshot);
-                            }
-                        })
-                        .isInstanceOf(IOException.class);
-            }
+    void restoresTheCommittedPartOfFilesThatGrowDuringTheBackup() throws IOException {
+        try (StoreFixture fixture = createStore();
+                var restored = new StoreFixture(directory.resolve("restored"), RECORD_COUNT)) {
+            var snapshot = new BackupSnapshot(fixture.store, 0);
+            fixture.writeCheckpointsThrough(4);
+            BackupCatalog catalog = copySnapshot(snapshot, 1, NOW);
+
+            getTarget().restoreCheckpoint(catalog, 0, restored.store);
+
+            restored.assertStateAt(2);
+            restored.writeCheckpointsThrough(3);
+            restored.reopenStore();
+            restored.assertStateAt(3);
         }
     }
 
     @Test
-    void refusesToBackUpADamagedManifestAndReportsItToTheSource() throws IOException {
+    void sharesUnchangedFilesAndKeepsThemWhenAnEarlierBackupIsDeleted() throws IOException {
+        try (StoreFixture fixture = createStore();
+                var restored = new StoreFixture(directory.resolve("restored"), RECORD_COUNT)) {
+            BackupCatalog first = takeBackup(fixture, 1, NOW);
+            assertThat(takeBackup(fixture, 2, NOW).filesByPartition().getFirst())
+                    .hasSameElementsAs(first.filesByPartition().getFirst());
+            fixture.writeCheckpointsThrough(3);
+            BackupCatalog last = takeBackup(fixture, 3, NOW);
+
+            assertThat(getTarget().deleteBackups(getTarget().listIds().subList(0, 2)))
+                    .isBetween(1L, first.getByteCount() - 1);
+
+            assertThat(getTarget().verifyBackups(List.of(last.getId())).problems())
+                    .isEmpty();
+            getTarget().restoreCheckpoint(last, 0, restored.store);
+            restored.assertStateAt(3);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"segment-.*", "index-.*", "window-2"})
+    void refusesToBackUpADamagedFileAndReportsItToTheSource(String nameRegex) throws IOException {
         try (StoreFixture fixture = createStore()) {
-            StoreFixture.flipByte(fixture.findFiles("MANIFEST-.*").getLast(), 20);
+            StoreFixture.flipByte(fixture.findLargestFile(nameRegex), 6);
             assertThatThrownBy(() -> takeBackup(fixture, 1, NOW)).isInstanceOf(DamagedStoreException.class);
             assertThat(fixture.store.hasDamage()).isTrue();
             assertThat(getTarget().listIds()).isEmpty();
@@ -86,7 +104,7 @@ final class StoredBackupTest {
             BackupCatalog intact = takeBackup(fixture, 1, NOW);
             List<BackupFile> files = new ArrayList<>(intact.filesByPartition().getFirst());
             BackupFile manifest = files.stream()
-                    .filter(file -> file.name().contains("MANIFEST"))
+                    .filter(file -> file.name().equals("manifest"))
                     .findAny()
                     .orElseThrow();
             Path filesDirectory = getTarget().root().resolve("files/partition-0");
@@ -134,7 +152,7 @@ final class StoredBackupTest {
     }
 
     private StoreFixture createStore() throws IOException {
-        var fixture = new StoreFixture(directory.resolve("state"), 10);
+        var fixture = new StoreFixture(directory.resolve("state"), RECORD_COUNT);
         fixture.writeCheckpointsThrough(2);
         return fixture;
     }
@@ -144,7 +162,10 @@ final class StoredBackupTest {
     }
 
     private BackupCatalog takeBackup(StoreFixture fixture, long sequence, Instant cutTime) throws IOException {
-        var snapshot = new BackupSnapshot(fixture.store, 0);
+        return copySnapshot(new BackupSnapshot(fixture.store, 0), sequence, cutTime);
+    }
+
+    private BackupCatalog copySnapshot(BackupSnapshot snapshot, long sequence, Instant cutTime) throws IOException {
         Pipe files = Pipe.open();
         Pipe requests = Pipe.open();
         try (var _ = getTarget().lockDirectory();

@@ -3,13 +3,15 @@ package com.nivaro.velocity.testkit.faults;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
 import com.nivaro.velocity.testkit.os.Polling;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Kills a node while the files of a checkpoint are being written or received. */
 final class CheckpointFaults {
-    private static final Pattern UNINGESTED_FILE = Pattern.compile("partition-\\d+/store-\\d+/records-\\d+\\.sst");
+    private static final Pattern STORE_FILE = Pattern.compile("partition-\\d+/store-\\d+/.+");
     private static final Pattern INCOMING_FILE = Pattern.compile("partition-\\d+/incoming/.+");
     private static final int CHECKPOINT_ATTEMPT_COUNT = 5;
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(2);
@@ -22,9 +24,10 @@ final class CheckpointFaults {
     static Injection killDuringCheckpoint(FaultTarget target) {
         for (int attempt = 0; attempt < CHECKPOINT_ATTEMPT_COUNT; attempt++) {
             target.probe().requestCheckpoint();
-            if (killWhileFileExists(target, target.node(), UNINGESTED_FILE, CHECKPOINT_TIMEOUT)) {
+            if (killWhileFileExists(
+                    target, target.node(), STORE_FILE, CheckpointFaults::isUncommitted, CHECKPOINT_TIMEOUT)) {
                 target.supervisor().startNode(target.getNodeId());
-                return Injection.createHit("with a record file not yet ingested");
+                return Injection.createHit("with a file that the manifest does not cover yet");
             }
         }
         return Injection.createMiss("no checkpoint was seen in progress");
@@ -46,7 +49,7 @@ final class CheckpointFaults {
         }
         target.getCluster().wipeData(target.getNodeId());
         supervisor.startAllNodes();
-        if (!killWhileFileExists(target, killedNode, INCOMING_FILE, TRANSFER_TIMEOUT)) {
+        if (!killWhileFileExists(target, killedNode, INCOMING_FILE, _ -> true, TRANSFER_TIMEOUT)) {
             return Injection.createMiss("no transfer was seen in progress");
         }
         supervisor.startNode(killedNode.id());
@@ -56,11 +59,16 @@ final class CheckpointFaults {
                         killedNode.id() == target.getNodeId() ? "the receiver" : "node " + killedNode.id()));
     }
 
-    /** Kills {@code killedNode} at an instant when the target has a state file that matches {@code pattern}. */
+    private static boolean isUncommitted(Path storeFile) {
+        return storeFile.toFile().lastModified()
+                > storeFile.resolveSibling("../manifest").toFile().lastModified();
+    }
+
+    /** Kills {@code killedNode} at an instant when the target has a state file that matches {@code pattern} and {@code condition}. */
     private static boolean killWhileFileExists(
-            FaultTarget target, LocalNode killedNode, Pattern pattern, Duration timeout) {
-        BooleanSupplier hasFile = () ->
-                !DataFiles.findStateFiles(target.getDataDirectory(), pattern).isEmpty();
+            FaultTarget target, LocalNode killedNode, Pattern pattern, Predicate<Path> condition, Duration timeout) {
+        BooleanSupplier hasFile = () -> DataFiles.findStateFiles(target.getDataDirectory(), pattern).stream()
+                .anyMatch(condition);
         DetachedProcess process = target.getCluster().getNode(killedNode.id()).getProcess();
         long delayMillis = target.random().nextInt(MAX_KILL_DELAY_MILLIS);
         long deadlineNanos = System.nanoTime() + timeout.toNanos();

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 /** Finds, copies and edits the files of a data directory, whose layout is given in {@code docs/storage.md}. */
 final class DataFiles {
     private static final Pattern IMMUTABLE_FILE =
-            Pattern.compile("state/partition-\\d+/store-\\d+/(records/\\d+\\.sst|(window|filter|hashes)-[\\d-]+)");
+            Pattern.compile("state/partition-\\d+/store-\\d+/(window|index)-[\\w-]+");
     private static final Pattern UNUSED_FILE =
             Pattern.compile("wal/.*\\.(free|tmp)|state/.*(\\.damaged|/incoming|/outgoing-\\w+)/.*");
 

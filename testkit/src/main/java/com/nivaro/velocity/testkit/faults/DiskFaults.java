@@ -12,8 +12,8 @@ import java.util.stream.LongStream;
 
 /** Replaces one node's data directory, or damages its checkpoints. */
 final class DiskFaults {
-    private static final Pattern FILE_READ_AT_START = Pattern.compile(
-            "partition-\\d+/(manifest|store-\\d+/((window|filter|hashes)-[\\d-]+|records/(CURRENT|MANIFEST-\\d+)))");
+    private static final Pattern FILE_READ_AT_START =
+            Pattern.compile("partition-\\d+/(manifest|store-\\d+/window-\\d+)");
     private static final long BLOCK_BITS = 4096 * Byte.SIZE;
     private static final int MAX_DAMAGED_BLOCK_COUNT = 20_000;
     private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(5);
@@ -68,7 +68,7 @@ final class DiskFaults {
         List<Integer> partitions = target.probe().getPreferredPartitions(target.getNodeId());
         boolean damagesRecords = target.random().nextBoolean() && !partitions.isEmpty();
         int partition = damagesRecords ? target.chooseElement(partitions) : 0;
-        Pattern recordFile = Pattern.compile("partition-%s/store-\\d+/records/\\d+\\.sst".formatted(partition));
+        Pattern recordFile = Pattern.compile("partition-%s/store-\\d+/(segment|index)-[\\w-]+".formatted(partition));
         List<Path> files =
                 DataFiles.findStateFiles(target.getDataDirectory(), damagesRecords ? recordFile : FILE_READ_AT_START);
         if (files.isEmpty()) {
@@ -93,8 +93,7 @@ final class DiskFaults {
      */
     private static String damageRecordFile(FaultTarget target, Path file, FileChannel channel) throws IOException {
         NodeSupervisor supervisor = target.supervisor();
-        // The last tenth holds the index and the filter, which are read at start.
-        long blockCount = Math.clamp(channel.size() * Byte.SIZE * 9 / 10 / BLOCK_BITS, 1, MAX_DAMAGED_BLOCK_COUNT);
+        long blockCount = Math.clamp(channel.size() * Byte.SIZE / BLOCK_BITS, 1, MAX_DAMAGED_BLOCK_COUNT);
         long blockBits = Math.min(BLOCK_BITS, channel.size() * Byte.SIZE);
         long[] bitIndexes = LongStream.range(0, blockCount)
                 .map(block -> block * BLOCK_BITS + target.random().nextLong(blockBits))
@@ -108,7 +107,7 @@ final class DiskFaults {
         boolean isFound = supervisor.superviseUntil(DETECTION_TIMEOUT, () -> !Files.exists(file));
         if (!isFound) {
             flipBits(channel, bitIndexes);
-            // Damage that a compaction has read is reported only by the next checkpoint.
+            // Damage of a filter is reported only after the next checkpoint.
             target.probe().writeCheckpoint();
         }
         return "%s bits, %s".formatted(bitIndexes.length, isFound ? "file replaced" : "never read and undone");

@@ -1,0 +1,12 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.history.HistoryResources;
+
+/** What the partition stores of one node share. */
+record StoreContext(
+        HistoryResources history,
+        StoreMigrator migrator,
+        Pacer writePacer,
+        Pacer transferPacer,
+        DeferredFileDeleter fileDeleter) {}

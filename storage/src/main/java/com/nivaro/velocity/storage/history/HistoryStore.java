@@ -1,0 +1,315 @@
+package com.nivaro.velocity.storage.history;
+
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.record.RecordCursor;
+import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.history.HistoryUpdate.Committer;
+import com.nivaro.velocity.storage.history.index.CandidateCursor;
+import com.nivaro.velocity.storage.history.index.FilterQuery;
+import com.nivaro.velocity.storage.history.index.IndexChange;
+import com.nivaro.velocity.storage.history.index.IndexLookup;
+import com.nivaro.velocity.storage.history.index.IndexState;
+import com.nivaro.velocity.storage.history.index.RunBuilder;
+import com.nivaro.velocity.storage.history.index.RunIndex;
+import com.nivaro.velocity.storage.history.segment.IndexEntrySink;
+import com.nivaro.velocity.storage.history.segment.Segment;
+import com.nivaro.velocity.storage.history.segment.SegmentAppender;
+import com.nivaro.velocity.storage.history.segment.SegmentState;
+import com.nivaro.velocity.storage.history.segment.SegmentStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records of one partition ({@code journal/history-store.md}). It returns the newest value that was put for a key.
+ *
+ * <p>Lookups are thread-safe and wait for no update. The caller serializes updates, and calls {@link #discardPrepared}
+ * after one has failed. An update writes and syncs files, has its next state committed, and only then publishes it.
+ */
+public final class HistoryStore implements AutoCloseable {
+    private static final ThreadLocal<FilterQuery> FILTER_QUERY = ThreadLocal.withInitial(FilterQuery::new);
+
+    private final HistoryResources resources;
+    private final SegmentStore segments;
+    private final RunIndex index;
+
+    /** Held while {@link #prepareMaintenance} uses the files. */
+    private final Lock maintenanceLock = new ReentrantLock();
+
+    private final KeyStateCompaction compaction;
+    private volatile HistoryState state;
+    private volatile boolean isClosed;
+
+    /** Rises before a segment is dropped whose records have moved. A lookup that spans this may have missed both copies. */
+    private final AtomicLong relocationCount = new AtomicLong();
+
+    /** Passes records to {@code appender} in the order of their puts. */
+    public interface RecordSource {
+        void addRecords(SegmentAppender appender) throws IOException;
+    }
+
+    /** Reads the content of no file, so it takes the same time for any number of records. */
+    public HistoryStore(Path directory, HistoryState state, HistoryResources resources) throws IOException {
+        this.resources = resources;
+        this.state = state;
+        index = RunIndex.open(directory, state.index(), resources.filterCache, resources.random);
+        segments = new SegmentStore(directory, state.segments(), resources.segmentOptions, resources.random);
+        compaction = new KeyStateCompaction(this, segments, resources);
+    }
+
+    public HistoryState getState() {
+        return state;
+    }
+
+    /** Returns false only for absent keys. It neither blocks nor reads the disk. */
+    public boolean[] queryFilter(List<byte[]> keys) {
+        FilterQuery query = FILTER_QUERY.get();
+        query.reset(state.index().fingerprinter());
+        for (byte[] key : keys) {
+            query.addKey(key, 0, key.length);
+        }
+        boolean[] matches = new boolean[keys.size()];
+        index.queryFilters(query, matches);
+        return matches;
+    }
+
+    /** Returns the value of each key, or null where it is absent. */
+    public List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
+        resources.lookupCount.add(keys.size());
+        while (true) {
+            long startCount = relocationCount.get();
+            List<byte @Nullable []> values = new ArrayList<>(keys.size());
+            try (IndexLookup lookup = index.openLookup()) {
+                for (byte[] key : keys) {
+                    values.add(findValue(lookup, key));
+                }
+            }
+            if (relocationCount.get() == startCount) {
+                return values;
+            }
+        }
+    }
+
+    public void scanEvents(RecordScan scan) throws IOException {
+        segments.scanEvents(
+                scan.getStreamId(),
+                scan.getStartOffset(),
+                scan.getCutoff(),
+                (_, array, keyLength, valueLength) -> scan.visitRecord(
+                        Arrays.copyOf(array, keyLength),
+                        Arrays.copyOfRange(array, keyLength, keyLength + valueLength)));
+    }
+
+    /** Adds the records of a checkpoint, and drops the segments that have expired. */
+    public void appendRecords(RecordGeneration records, RecordExpiry expiry, Committer committer) throws IOException {
+        appendRecords(appender -> addGeneration(records, appender), expiry, committer);
+    }
+
+    public void appendRecords(RecordSource source, RecordExpiry expiry, Committer committer) throws IOException {
+        var rules = new SegmentExpiry(expiry);
+        appendRecords(source, expiry.logTime(), rules::shouldSeal, rules::shouldDrop, committer);
+    }
+
+    /** Appends key state, which changes no segment of another kind. */
+    void appendKeyState(RecordSource source, Committer committer) throws IOException {
+        appendRecords(source, 0, _ -> false, _ -> false, committer);
+    }
+
+    private void appendRecords(
+            RecordSource source,
+            long logTime,
+            Predicate<Segment> shouldSeal,
+            Predicate<Segment> shouldDrop,
+            Committer committer)
+            throws IOException {
+        segments.prepareSeal(shouldSeal.or(compaction::shouldSeal), resources.appendPacer);
+        RunBuilder builder = resources.acquireBuilder();
+        try {
+            builder.reset(state.index().fingerprinter());
+            try (SegmentAppender appender =
+                    segments.beginAppend(logTime, new RunSink(builder), resources.appendPacer)) {
+                source.addRecords(appender);
+                appender.prepare();
+            }
+            SegmentState next = segments.prepareDrop(shouldDrop);
+            try (IndexChange run = index.prepareRun(builder, resources.appendPacer)) {
+                commitState(next, run.applyTo(state.index()), state.stateRecordLimit(), committer);
+            }
+        } finally {
+            resources.releaseBuilder(builder);
+        }
+    }
+
+    /**
+     * Runs the slow part of a due merge of the index or compaction of key state, beside lookups and updates. Returns
+     * null if none is due, or if another thread is in this method.
+     */
+    public @Nullable HistoryUpdate prepareMaintenance() throws IOException {
+        if (!maintenanceLock.tryLock()) {
+            return null;
+        }
+        try {
+            if (isClosed) {
+                return null;
+            }
+            IOException filterFailure = index.getFilterFailure();
+            if (filterFailure instanceof DamagedStoreException) {
+                throw filterFailure;
+            }
+            IndexChange merge = index.prepareMerge(this::isDeleted, false, resources.mergePacer, () -> isClosed);
+            return merge == null ? compaction.prepareStep() : new MergeUpdate(merge);
+        } finally {
+            maintenanceLock.unlock();
+        }
+    }
+
+    /** Forgets the files of a failed update. No manifest on the disk may name them. */
+    public void discardPrepared() {
+        segments.discardPrepared();
+    }
+
+    /** Returns the files that must not be deleted. List the directory first, because a merge may be creating one. */
+    public Set<String> listFilesInUse() {
+        Set<String> names = new HashSet<>(index.listFilesInUse());
+        names.addAll(state.segments().listFiles().keySet());
+        return names;
+    }
+
+    /** Adds this store's figures to the sums in {@code counters}. */
+    public void addCounters(Map<String, Long> counters) {
+        HistoryState current = state;
+        long segmentBytes = 0;
+        for (Segment segment : current.segments().segments()) {
+            String kind = segment.kind().name().toLowerCase(Locale.ROOT);
+            counters.merge("stored_record_count", segment.recordCount(), Long::sum);
+            counters.merge("stored_%s_bytes".formatted(kind), segment.byteCount(), Long::sum);
+            segmentBytes += segment.byteCount();
+        }
+        counters.merge("stored_dictionary_bytes", sumLengths(current.segments().listFiles()) - segmentBytes, Long::sum);
+        counters.merge("stored_index_bytes", sumLengths(current.index().listFiles()), Long::sum);
+        counters.merge("index_run_count", (long) current.index().countRuns(), Long::sum);
+        counters.merge("merge_backlog_count", index.countMergeBacklog(this::isDeleted), Long::sum);
+        counters.merge("dictionary_memory_bytes", segments.getDictionaryBytes(), Long::sum);
+    }
+
+    /** Cancels running maintenance. No lookup or update may be running. */
+    @Override
+    public void close() {
+        isClosed = true;
+        maintenanceLock.lock();
+        try {
+            index.close();
+            segments.close();
+        } finally {
+            maintenanceLock.unlock();
+        }
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Drops a segment whose live records a published update has appended again. */
+    void dropRelocatedSegment(long segmentId, Committer committer) throws IOException {
+        relocationCount.incrementAndGet();
+        SegmentState next = segments.prepareDrop(segment -> segment.id() == segmentId);
+        commitState(next, state.index(), state.stateRecordLimit(), committer);
+    }
+
+    void setStateRecordLimit(long recordCount, Committer committer) throws IOException {
+        commitState(state.segments(), state.index(), recordCount, committer);
+    }
+
+    private boolean isDeleted(long address) {
+        return !state.segments().isLive(address);
+    }
+
+    private byte @Nullable [] findValue(IndexLookup lookup, byte[] key) throws IOException {
+        CandidateCursor candidates = lookup.findCandidates(key, 0, key.length);
+        byte[] value = null;
+        int blockCount = 0;
+        for (long address; value == null && (address = candidates.readNextAddress()) != RunIndex.NO_ADDRESS; ) {
+            value = segments.findValue(address, key);
+            blockCount++;
+        }
+        resources.readCount.add(candidates.getReadCount() + blockCount);
+        return value;
+    }
+
+    /** Publishes the index last, so that neither a lookup nor a merge takes a new address for a dead one. */
+    private void commitState(
+            SegmentState nextSegments, IndexState nextIndex, long stateRecordLimit, Committer committer)
+            throws IOException {
+        var next = new HistoryState(
+                nextSegments, nextIndex.dropDeadRuns(address -> !nextSegments.isLive(address)), stateRecordLimit);
+        committer.commitState(next);
+        segments.publish(nextSegments);
+        state = next;
+        index.publish(next.index());
+    }
+
+    private static void addGeneration(RecordGeneration records, SegmentAppender appender) throws IOException {
+        for (RecordCursor cursor = records.openCursor(); cursor.moveToNext(); ) {
+            byte[] array = cursor.getArray();
+            // A scan needs the first version of an event, but nothing needs a replaced key state.
+            if (!RecordKeys.isStateKey(array, cursor.getKeyOffset())
+                    || Arrays.equals(records.get(cursor.copyKey()), cursor.copyValue())) {
+                appender.addRecord(
+                        array,
+                        cursor.getKeyOffset(),
+                        cursor.getKeyLength(),
+                        array,
+                        cursor.getValueOffset(),
+                        cursor.getValueLength());
+            }
+        }
+    }
+
+    private static long sumLengths(Map<String, Long> files) {
+        return files.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    private record RunSink(RunBuilder builder) implements IndexEntrySink {
+        @Override
+        public long computeFingerprint(byte[] array, int offset, int length) {
+            return builder.registerKey(array, offset, length);
+        }
+
+        @Override
+        public void addEntry(long fingerprint, long address) {
+            builder.addEntry(fingerprint, address);
+        }
+    }
+
+    private final class MergeUpdate implements HistoryUpdate {
+        private final IndexChange merge;
+
+        MergeUpdate(IndexChange merge) {
+            this.merge = merge;
+        }
+
+        @Override
+        public void applyUpdate(Committer committer) throws IOException {
+            commitState(state.segments(), merge.applyTo(state.index()), state.stateRecordLimit(), committer);
+        }
+
+        @Override
+        public void close() {
+            merge.close();
+        }
+    }
+}

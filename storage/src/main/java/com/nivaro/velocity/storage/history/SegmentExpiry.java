@@ -1,0 +1,38 @@
+package com.nivaro.velocity.storage.history;
+
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.storage.history.segment.Segment;
+
+/**
+ * Decides when a segment ends and when it is dropped, so that a stream takes little more than its retention.
+ *
+ * <p>The versions of an event can be dropped in any order. A segment's highest time includes conflict times, which only
+ * rise from one version to the next, so every version that a dropped one has replaced has expired too.
+ */
+record SegmentExpiry(RecordExpiry expiry) {
+    /** Leaves 3.75% of the retention for future-dated events and the delay of checkpoints, within a total of 110%. */
+    private static final int SEGMENTS_PER_RETENTION = 16;
+
+    boolean shouldSeal(Segment segment) {
+        long retentionMillis = expiry.getStream(segment.streamId()).retentionMillis();
+        // Log time can be set back.
+        long ageMillis = Math.abs(expiry.logTime() - segment.createdTime());
+        return switch (segment.kind()) {
+            case EVENTS -> ageMillis >= retentionMillis / SEGMENTS_PER_RETENTION;
+            case ANSWERS ->
+                ageMillis >= Math.min(retentionMillis, RecordExpiry.ANSWER_RETENTION_MILLIS) / SEGMENTS_PER_RETENTION;
+            case PERMANENT, KEY_STATE, OUTBOX -> false;
+        };
+    }
+
+    boolean shouldDrop(Segment segment) {
+        boolean haveEventsExpired =
+                segment.highestTime() <= expiry.getStream(segment.streamId()).expiredTime();
+        return switch (segment.kind()) {
+            case EVENTS -> haveEventsExpired;
+            case ANSWERS -> haveEventsExpired || segment.appendedTime() <= expiry.expiredAnswerTime();
+            case OUTBOX -> segment.highestTime() <= expiry.trimmedOutboxOffset();
+            case PERMANENT, KEY_STATE -> false;
+        };
+    }
+}

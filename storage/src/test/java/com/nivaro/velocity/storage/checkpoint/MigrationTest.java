@@ -1,0 +1,144 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+
+import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.migration.ReleasedManifest;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Stores in the format of release 0.1.0. {@code ReleasedDataTest} opens the data that the release itself wrote. */
+class MigrationTest {
+    private static final int RECORD_COUNT = 5_000;
+    private static final int LAST_INDEX = 4;
+
+    @TempDir
+    Path directory;
+
+    /** Migrates the store in the given directory, and then waits to be killed. */
+    public static void main(String[] arguments) throws Exception {
+        try (var _ = new StoreFixture(Path.of(arguments[0]), 0)) {
+            Thread.sleep(Duration.ofMinutes(1));
+        }
+    }
+
+    @Test
+    void convertsEveryRecordAndScansEventsByOffset() throws Exception {
+        ReleasedStoreWriter.writePartition(directory.resolve("partition-0"), RECORD_COUNT, LAST_INDEX);
+
+        try (var fixture = new StoreFixture(directory, RECORD_COUNT)) {
+            assertMigrated(fixture);
+            assertThat(fixture.scanOffsets(0, Long.MIN_VALUE))
+                    .hasSize(LAST_INDEX * RECORD_COUNT)
+                    .isSorted();
+            fixture.writeCheckpointsThrough(LAST_INDEX + 1);
+            fixture.reopenStore();
+            fixture.assertStateAt(LAST_INDEX + 1);
+        }
+    }
+
+    @Test
+    void refusesToStartWithoutEnoughDiskSpaceAndLosesNothing() throws Exception {
+        Path root = directory.resolve("partition-0");
+        ReleasedStoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
+        var migrator = new StoreMigrator(CheckpointOptions.createUnpaced(1), () -> 1L << 20);
+
+        assertThatIOException()
+                .isThrownBy(() -> migrator.migrateStore(
+                        ReleasedManifest.findIn(root, 0), root.resolve("store-1"), new PartitionPaths(root), 2))
+                .isNotInstanceOf(DamagedStoreException.class)
+                .withMessageContaining("needs 2 MiB of free disk, but there are 1 MiB");
+
+        try (var fixture = new StoreFixture(directory, RECORD_COUNT)) {
+            assertMigrated(fixture);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\d+\\.sst", "records-4\\.sst", "CURRENT", "window-3"})
+    void setsADamagedStoreAsideInsteadOfConvertingPartOfIt(String nameRegex) throws Exception {
+        Path root = directory.resolve("partition-0");
+        ReleasedStoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
+        Path file = StoreFixture.findFiles(root, nameRegex).getFirst();
+        StoreFixture.flipByte(file, Files.size(file) / 3);
+
+        try (var fixture = new StoreFixture(directory, RECORD_COUNT)) {
+            fixture.replayOrReset();
+            assertThat(fixture.store.wasDamaged()).isTrue();
+            assertThat(directory.resolve("partition-0.damaged")).isNotEmptyDirectory();
+        }
+    }
+
+    /** Kills a process as soon as each file appears that marks a step, and each time continues with what is left. */
+    @Test
+    @Tag("extended")
+    void losesNothingToAKillAtAnyStep() throws Exception {
+        int recordCount = 100_000;
+        Path root = directory.resolve("partition-0");
+        ReleasedStoreWriter.writePartition(root, recordCount, LAST_INDEX);
+        List<Callable<Boolean>> steps = new ArrayList<>();
+        steps.add(() -> !Files.exists(root.resolve("store-1/records-4.sst")));
+        for (String regex : List.of("sort/CURRENT", "sort/.*\\.sst", "segment-.*", "index-.*", "window-.*")) {
+            steps.add(() -> hasFile(root.resolve("store-2").toFile(), "", regex));
+        }
+        steps.add(() -> Files.exists(root.resolve("manifest.tmp")) || ReleasedManifest.findIn(root, 0) == null);
+        steps.add(() -> !Files.exists(root.resolve("store-1/records/CURRENT")));
+        for (Callable<Boolean> hasReachedStep : steps) {
+            Process process = StoreFixture.createProcess(MigrationTest.class, directory)
+                    .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            try {
+                while (!hasReachedStep.call()) {
+                    assertThat(process.isAlive()).isTrue();
+                }
+            } finally {
+                process.destroyForcibly().waitFor();
+            }
+            Path copy = Files.createTempDirectory(directory, "copy");
+            copyTree(root, copy.resolve("partition-0"));
+            try (var fixture = new StoreFixture(copy, recordCount)) {
+                assertMigrated(fixture);
+                assertThat(fixture.getCounter("stored_record_count")).isEqualTo(LAST_INDEX * recordCount + 1);
+            }
+            Directories.deleteRecursively(copy);
+        }
+    }
+
+    private static void assertMigrated(StoreFixture fixture) throws IOException {
+        assertThat(fixture.store.wasDamaged()).isFalse();
+        fixture.assertStateAt(LAST_INDEX);
+        fixture.store.verifyChecksums();
+        assertThat(fixture.findFiles("records|sort|.*\\.sst")).isEmpty();
+    }
+
+    /** Uses {@link File}, which tolerates concurrent deletions. */
+    private static boolean hasFile(File parent, String prefix, String regex) {
+        return Stream.ofNullable(parent.listFiles())
+                .flatMap(Arrays::stream)
+                .anyMatch(child -> (prefix + child.getName()).matches(regex)
+                        || hasFile(child, prefix + child.getName() + "/", regex));
+    }
+
+    private static void copyTree(Path source, Path target) throws IOException {
+        try (Stream<Path> paths = Files.walk(source)) {
+            for (Path path : paths.toList()) {
+                Files.copy(path, target.resolve(source.relativize(path)));
+            }
+        }
+    }
+}

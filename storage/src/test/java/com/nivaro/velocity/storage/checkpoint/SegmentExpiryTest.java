@@ -1,0 +1,154 @@
+package com.nivaro.velocity.storage.checkpoint;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which records a checkpoint deletes, and how much of the disk the rest takes. */
+class SegmentExpiryTest {
+    private static final long HOUR = 3_600_000;
+    private static final long RETENTION = 100 * HOUR;
+    private static final long START = 1_800_000_000_000L;
+    private static final int EVENTS_PER_HOUR = 50;
+
+    private StoreFixture fixture;
+    private long offset;
+
+    @BeforeEach
+    void openStore(@TempDir Path directory) throws IOException {
+        fixture = new StoreFixture(directory, 0);
+    }
+
+    @AfterEach
+    void closeStore() {
+        fixture.close();
+    }
+
+    @Test
+    void keepsAtMostATenthMoreThanTheRetentionAndEmptiesAnIdleStream() throws IOException {
+        for (int hour = 0; hour < 230; hour++) {
+            long time = START + hour * HOUR;
+            String prefix = hour + "-";
+            fixture.writeRecords(createExpiry(time), records -> {
+                for (int index = 0; index < EVENTS_PER_HOUR; index++) {
+                    putEvent(records, 0, prefix + index, time);
+                }
+            });
+            fixture.runMaintenance();
+            assertThat(fixture.getCounter("stored_record_count")).isLessThanOrEqualTo(110 * EVENTS_PER_HOUR);
+            assertThat(findEvent(0, Math.max(0, hour - 99) + "-0")).isNotNull();
+        }
+        fixture.reopenStore();
+        assertThat(findEvent(0, "119-0")).isNull();
+
+        fixture.writeRecords(createExpiry(START + 229 * HOUR + RETENTION), _ -> {});
+
+        assertThat(fixture.getCounter("stored_record_count")).isZero();
+        assertThat(fixture.findFiles("(segment|dictionary|heads|index)-.*")).isEmpty();
+    }
+
+    @Test
+    void expiresOnlyTheEventsOfAStreamWithARetention() throws IOException {
+        List<byte[]> permanentKeys = List.of(
+                RecordKeys.createBindingKey(new byte[] {1}, 0, 1),
+                RecordKeys.createOutcomeKey(new byte[] {1}, 0, 1),
+                RecordKeys.createFeedKey(0, 0),
+                TestRecords.createStateKey("card"));
+        fixture.writeRecords(createExpiry(START), records -> {
+            putEvent(records, 0, "e", START);
+            putEvent(records, 1, "e", START);
+            permanentKeys.forEach(key -> TestRecords.putRecord(records, key, new byte[] {1, 2}));
+        });
+
+        fixture.writeRecords(createExpiry(START + RETENTION), _ -> {});
+
+        assertThat(findEvent(0, "e")).isNull();
+        assertThat(findEvent(1, "e")).isNotNull();
+        assertThat(fixture.store.readRecords(permanentKeys)).doesNotContainNull();
+    }
+
+    @Test
+    void keepsTheVersionOfAConflictUntilItsTimeHasExpired() throws IOException {
+        fixture.writeRecords(createExpiry(START), records -> putEvent(records, 0, "e", START));
+        byte[] conflict = EventRecord.decode(findEvent(0, "e")).encodeWithConflictTime(START + 50 * HOUR);
+        fixture.writeRecords(
+                createExpiry(START + 50 * HOUR),
+                records -> TestRecords.putRecord(records, TestRecords.createEventKey(0, "e"), conflict));
+
+        fixture.writeRecords(createExpiry(START + 150 * HOUR - 1), _ -> {});
+        assertThat(findEvent(0, "e")).isEqualTo(conflict);
+        fixture.writeRecords(createExpiry(START + 150 * HOUR), _ -> {});
+        assertThat(findEvent(0, "e")).isNull();
+    }
+
+    @Test
+    void keepsALateUpdateForAsLongAsItsEvent() throws IOException {
+        fixture.writeRecords(createExpiry(START), records -> putEvent(records, 0, "e", START));
+        byte[] update = EventRecord.decode(findEvent(0, "e"))
+                .withMutableFields(new byte[] {1})
+                .array();
+        fixture.writeRecords(
+                createExpiry(START + 90 * HOUR),
+                records -> TestRecords.putRecord(records, TestRecords.createEventKey(0, "e"), update));
+
+        fixture.writeRecords(createExpiry(START + RETENTION - 1), _ -> {});
+
+        assertThat(findEvent(0, "e")).isEqualTo(update);
+    }
+
+    @Test
+    void deletesAFirstAnswerAfter24HoursOrWithItsEvent() throws IOException {
+        List<byte[]> keys = List.of(createAnswerKey(0), createAnswerKey(1));
+        byte[] value = new ByteWriter()
+                .writeByte(1)
+                .writeVarLong(START - 90 * HOUR)
+                .writeVarLong(1)
+                .writeVarLong(1)
+                .writeVarLong(START)
+                .writeByte(0)
+                .toByteArray();
+        fixture.writeRecords(
+                createExpiry(START), records -> keys.forEach(key -> TestRecords.putRecord(records, key, value)));
+
+        fixture.writeRecords(createExpiry(START + 10 * HOUR - 1), _ -> {});
+        assertThat(fixture.store.readRecords(keys)).containsExactly(value, value);
+        fixture.writeRecords(createExpiry(START + 24 * HOUR - 1), _ -> {});
+        assertThat(fixture.store.readRecords(keys)).containsExactly(null, value);
+        fixture.writeRecords(createExpiry(START + 24 * HOUR), _ -> {});
+        assertThat(fixture.store.readRecords(keys)).containsOnlyNulls();
+    }
+
+    /** Stream 0 has a retention, and stream 1 has none. */
+    private static RecordExpiry createExpiry(long logTime) {
+        return new RecordExpiry(
+                logTime, logTime - 24 * HOUR, 0, List.of(new RecordExpiry.Stream(RETENTION, logTime - RETENTION)));
+    }
+
+    private static byte[] createAnswerKey(int streamId) {
+        byte[] eventKey = TestRecords.createEventKey(streamId, "e");
+        return RecordKeys.writeAnswerKey(eventKey, 0, eventKey.length, new ByteWriter())
+                .toByteArray();
+    }
+
+    private void putEvent(RecordGeneration records, int streamId, String id, long time) {
+        TestRecords.putRecord(
+                records, TestRecords.createEventKey(streamId, id), TestRecords.createEventValue(time, ++offset));
+    }
+
+    private byte[] findEvent(int streamId, String id) throws IOException {
+        return fixture.store
+                .readRecords(List.of(TestRecords.createEventKey(streamId, id)))
+                .getFirst();
+    }
+}
