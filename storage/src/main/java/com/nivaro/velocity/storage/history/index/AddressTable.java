@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history.index;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.history.segment.BlockAddress;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -16,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class AddressTable {
     /** The bits of an address above these name its segment. */
-    static final int SEGMENT_SHIFT = 18;
+    static final int SEGMENT_SHIFT = BlockAddress.PAGE_BITS;
 
     /** Keeps sums of counts far from overflow. */
     private static final long MAX_EXTENT_ENTRY_COUNT = 1L << 40;

@@ -1,10 +1,11 @@
 package com.nivaro.velocity.storage.history.index;
 
+import com.nivaro.velocity.storage.file.BatchReads;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.NativeFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.util.Arrays;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -12,14 +13,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Lists the addresses of the blocks that may hold a key, newest first, and reads pages only as far as it is advanced.
  * An address may repeat, belong to another key or be in a deleted segment. Not thread-safe.
- *
- * <p>To issue the reads of many keys together, call {@link #pollAddress} on each cursor, read the pending pages in any
- * way, and pass them to {@link #acceptPage}.
  */
 public final class CandidateCursor {
-    /** A result of {@link #pollAddress}. */
-    public static final long NEEDS_PAGE = -2;
-
     private static final long[] NO_ORDINALS = {};
     private static final ThreadLocal<Scratch> SCRATCH = ThreadLocal.withInitial(() ->
             new Scratch(DirectFiles.allocateAligned(PageFile.PAGE_BYTES), PageFile.createPage(), new EntryPage()));
@@ -49,19 +44,25 @@ public final class CandidateCursor {
 
     /** Blocks for the pages that it needs. Returns {@link RunIndex#NO_ADDRESS} after the last address. */
     public long readNextAddress() throws IOException {
-        long address = pollAddress();
-        for (; address == NEEDS_PAGE; address = pollAddress()) {
+        while (needsPage()) {
             ByteBuffer buffer = SCRATCH.get().buffer.clear().limit(PageFile.PAGE_BYTES);
-            getPendingFile().file.readPages(getPendingChannel(), pageIndex, buffer);
+            getPendingFile().file.readPages(getPendingFile().getChannel(), pageIndex, buffer);
             acceptPage(buffer);
         }
-        return address;
+        return ordinalIndex < ordinals.length
+                ? runs[runIndex].run().addresses().getAddress(ordinals[ordinalIndex++])
+                : RunIndex.NO_ADDRESS;
     }
 
-    /** Returns the next address, {@link RunIndex#NO_ADDRESS} after the last, or {@link #NEEDS_PAGE}. Does no I/O. */
-    public long pollAddress() {
+    /** Returns the number of pages read so far. */
+    public int getReadCount() {
+        return readCount;
+    }
+
+    /** Skips the runs that cannot have the key, and returns whether the next address, or the end, is still unknown. */
+    boolean needsPage() {
         if (ordinalIndex < ordinals.length) {
-            return runs[runIndex].run().addresses().getAddress(ordinals[ordinalIndex++]);
+            return false;
         }
         while (slice == null && runIndex + 1 < runs.length) {
             IndexView.OpenRun run = runs[++runIndex];
@@ -72,20 +73,30 @@ public final class CandidateCursor {
                 pageIndex = candidate.slice.findHomePage(fingerprint);
             }
         }
-        return slice == null ? RunIndex.NO_ADDRESS : NEEDS_PAGE;
+        return slice != null;
     }
 
-    /** The channel may use direct I/O, so it needs an aligned native buffer. */
-    public FileChannel getPendingChannel() throws IOException {
-        return getPendingFile().getChannel();
+    /** Returns the read of the page that {@link #needsPage} has found missing. */
+    BatchReads.Request createRequest() {
+        return new BatchReads.Request() {
+            @Override
+            public NativeFile getFile() {
+                return getPendingFile().nativeFile;
+            }
+
+            @Override
+            public long getFileOffset() {
+                return pageIndex * PageFile.PAGE_BYTES;
+            }
+
+            @Override
+            public void acceptBlock(ByteBuffer block) throws DamagedStoreException {
+                acceptPage(block);
+            }
+        };
     }
 
-    public long getPendingOffset() {
-        return pageIndex * PageFile.PAGE_BYTES;
-    }
-
-    /** Takes the 4 KiB at {@link #getPendingOffset} from the remaining bytes of {@code buffer}. */
-    public void acceptPage(ByteBuffer buffer) throws DamagedStoreException {
+    private void acceptPage(ByteBuffer buffer) throws DamagedStoreException {
         Scratch scratch = SCRATCH.get();
         EntryPage entries = scratch.entries;
         PageFile file = getPendingFile().file;
@@ -110,11 +121,6 @@ public final class CandidateCursor {
         } else {
             slice = null;
         }
-    }
-
-    /** Returns the number of pages read so far. */
-    public int getReadCount() {
-        return readCount;
     }
 
     private OpenSlice.SharedFile getPendingFile() {

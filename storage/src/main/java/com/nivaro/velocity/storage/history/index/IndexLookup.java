@@ -1,5 +1,9 @@
 package com.nivaro.velocity.storage.history.index;
 
+import com.nivaro.velocity.storage.file.BatchReads;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Keeps the files of one published state open. Several threads may use it until it is closed. */
@@ -15,6 +19,16 @@ public final class IndexLookup implements AutoCloseable {
         return view.state;
     }
 
+    /** Returns a cursor for each key. Reads the pages of their first addresses together, where the system can. */
+    public List<CandidateCursor> findCandidates(List<byte[]> keys) throws IOException {
+        List<CandidateCursor> cursors = new ArrayList<>(keys.size());
+        for (byte[] key : keys) {
+            cursors.add(findCandidates(key, 0, key.length));
+        }
+        readFirstPages(cursors);
+        return cursors;
+    }
+
     /** Does no I/O. */
     public CandidateCursor findCandidates(byte[] array, int offset, int length) {
         return findCandidates(
@@ -24,6 +38,19 @@ public final class IndexLookup implements AutoCloseable {
 
     CandidateCursor findCandidates(long fingerprint, long idTime) {
         return new CandidateCursor(view.runs, fingerprint, idTime);
+    }
+
+    /** A single page is left to its cursor, because a blocking read is as cheap. */
+    static void readFirstPages(List<CandidateCursor> cursors) throws IOException {
+        List<BatchReads.Request> requests = new ArrayList<>();
+        do {
+            requests.clear();
+            for (CandidateCursor cursor : cursors) {
+                if (cursor.needsPage()) {
+                    requests.add(cursor.createRequest());
+                }
+            }
+        } while (requests.size() > 1 && BatchReads.tryReadBlocks(requests));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.index;
 
+import com.nivaro.velocity.storage.file.NativeFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
@@ -56,11 +57,13 @@ final class OpenSlice {
 
     static final class SharedFile {
         final PageFile file;
+        final NativeFile nativeFile;
         private @Nullable FileChannel channel;
         private boolean isClosed;
 
         SharedFile(PageFile file) {
             this.file = file;
+            nativeFile = new NativeFile(file.path());
         }
 
         /** Opens the file again if the interrupt of one lookup has closed its channel. */
@@ -77,6 +80,7 @@ final class OpenSlice {
         private synchronized void closeChannel() {
             isClosed = true;
             closeInput(channel);
+            nativeFile.close();
         }
     }
 }

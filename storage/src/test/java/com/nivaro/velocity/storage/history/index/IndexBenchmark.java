@@ -6,12 +6,14 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 
 /**
  * Grows one index by checkpoints of real event keys, and reports thread CPU time. Arguments: an empty directory, the
- * number of runs, the records per run, the filter budget in bits per final record, and optionally "reads".
+ * number of runs, the records per run, the filter budget in bits per final record, and optionally "reads" or "lookups".
  */
 public final class IndexBenchmark {
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
@@ -37,7 +39,9 @@ public final class IndexBenchmark {
         try (var fixture = new IndexFixture(directory, budgetBytes)) {
             var benchmark = new IndexBenchmark(fixture);
             benchmark.growIndex(runCount, runRecordCount);
-            if (arguments.length > 4) {
+            if (List.of(arguments).contains("lookups")) {
+                benchmark.reportLookups();
+            } else if (List.of(arguments).contains("reads")) {
                 benchmark.reportReads(recordCount);
                 benchmark.reportReads(recordCount + benchmark.addBaseRun(recordCount));
             }
@@ -155,6 +159,41 @@ public final class IndexBenchmark {
                     fixture.measureAbsentReads((int) (10_000 * Math.pow(1.4, bits))),
                     fixture.index.getState().countRuns());
         }
+    }
+
+    /** Without filters, each absent key reads a page of each run. */
+    private void reportLookups() throws IOException {
+        fixture.cache.setBudgetBytes(0);
+        fixture.mergeAll(false);
+        fixture.loadFilters();
+        for (int batchSize : new int[] {16, 1, 4, 16, 1, 4, 16, 1, 4, 16}) {
+            long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+            long startNanos = System.nanoTime();
+            long readCount = 0;
+            while (readCount < 20_000) {
+                readCount += lookUpBatch(batchSize);
+            }
+            System.out.printf(
+                    Locale.ROOT,
+                    "batches of %s: %.1f us of CPU and %.1f us per read%n",
+                    batchSize,
+                    (THREADS.getCurrentThreadCpuTime() - startCpuNanos) / 1e3 / readCount,
+                    (System.nanoTime() - startNanos) / 1e3 / readCount);
+        }
+    }
+
+    private long lookUpBatch(int batchSize) throws IOException {
+        List<byte[]> keys =
+                Stream.generate(() -> new byte[KEY_BYTES]).limit(batchSize).toList();
+        keys.forEach(this::fillKeys);
+        long readCount = 0;
+        try (IndexLookup lookup = fixture.index.openLookup()) {
+            for (CandidateCursor cursor : lookup.findCandidates(keys)) {
+                cursor.readNextAddress();
+                readCount += cursor.getReadCount();
+            }
+        }
+        return readCount;
     }
 
     /** Event keys of a UUIDv4 and a 16-digit card number. */

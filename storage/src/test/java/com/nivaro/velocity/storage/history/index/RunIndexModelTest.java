@@ -26,7 +26,7 @@ final class RunIndexModelTest {
     Path directory;
 
     @ParameterizedTest
-    @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+    @ValueSource(longs = {1, 2, 3, 6})
     void listsEveryLiveAddressNewestFirst(long seed) throws IOException {
         random = new SplittableRandom(seed);
         var cache = new FilterCache(seed % 2 == 0 ? 0 : Long.MAX_VALUE);

@@ -3,12 +3,12 @@ package com.nivaro.velocity.storage.history.index;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +20,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -78,20 +79,29 @@ final class RunIndexTest {
     }
 
     @Test
-    void letsTheCallerReadThePages() throws IOException {
+    void findsTheCandidatesOfABatchOrReportsItsDamage() throws IOException {
         try (var fixture = new IndexFixture(directory, 0)) {
-            fixture.addRun(0, 1000);
-            fixture.addRun(1000, 1000);
-            try (IndexLookup lookup = fixture.index.openLookup()) {
-                CandidateCursor cursor = lookup.findCandidates(IndexFixture.createFingerprint(700), NO_TIME);
-                ByteBuffer buffer = DirectFiles.allocateAligned(4096);
-                long address = cursor.pollAddress();
-                for (; address == CandidateCursor.NEEDS_PAGE; address = cursor.pollAddress()) {
-                    cursor.getPendingChannel().read(buffer.clear().limit(4096), cursor.getPendingOffset());
-                    cursor.acceptPage(buffer.flip());
+            List<byte[]> keys = IntStream.range(0, 100)
+                    .mapToObj(id -> FingerprinterTest.createEventKey(1, "charge-" + id, "4111"))
+                    .toList();
+            for (int id = 0; id < 90; id++) {
+                fixture.builder.addKey(keys.get(id), 0, keys.get(id).length, id);
+                if (id % 30 == 29) {
+                    fixture.commitRun();
                 }
-                assertThat(address).isEqualTo(700 / 128);
-                assertThat(cursor.pollAddress()).isEqualTo(RunIndex.NO_ADDRESS);
+            }
+            try (IndexLookup lookup = fixture.index.openLookup()) {
+                List<CandidateCursor> cursors = lookup.findCandidates(keys);
+                for (int id = 0; id < keys.size(); id++) {
+                    assertThat(IndexFixture.listAddresses(cursors.get(id)))
+                            .isEqualTo(id < 90 ? List.of((long) id) : List.of());
+                }
+                for (int byteCount : new int[] {2 * 4096, 4096}) {
+                    Files.write(Directories.listChildren(directory).getFirst(), new byte[byteCount]);
+                    assertThatThrownBy(
+                                    () -> lookup.findCandidates(keys).getLast().readNextAddress())
+                            .isInstanceOf(DamagedStoreException.class);
+                }
             }
         }
     }
