@@ -18,6 +18,8 @@ import com.nivaro.velocity.simulator.cluster.PeerFrameTarget;
 import com.nivaro.velocity.storage.backup.BackupCatalogTarget;
 import com.nivaro.velocity.storage.checkpoint.CheckpointTransferTarget;
 import com.nivaro.velocity.storage.checkpoint.ManifestTarget;
+import com.nivaro.velocity.storage.history.index.IndexPageTarget;
+import com.nivaro.velocity.storage.history.index.IndexStateTarget;
 import com.nivaro.velocity.storage.history.segment.SegmentRecordTarget;
 import com.nivaro.velocity.storage.history.segment.SegmentStateTarget;
 import com.nivaro.velocity.storage.history.segment.block.SegmentPageTarget;
@@ -39,6 +41,8 @@ public final class FuzzTargets {
             "CompiledSchema",
             "FeedRecord",
             "Hello",
+            "IndexPage",
+            "IndexState",
             "Manifest",
             "Metadata",
             "PeerFrame",
@@ -89,6 +93,8 @@ public final class FuzzTargets {
             case "CompiledSchema" -> new CompiledSchemaTarget();
             case "FeedRecord" -> new FeedRecordTarget();
             case "Hello" -> new HelloTarget(directory);
+            case "IndexPage" -> new IndexPageTarget();
+            case "IndexState" -> new IndexStateTarget();
             case "Manifest" -> new ManifestTarget(directory);
             case "Metadata" -> new MetadataTarget();
             case "PeerFrame" -> new PeerFrameTarget();
