@@ -13,7 +13,8 @@ final class RecordReads {
     /** Bounds the threads that one lookup takes from the others. */
     static final int MAX_TASK_COUNT = 4;
 
-    private static final int MIN_KEYS_PER_TASK = 2;
+    /** A task reads the index pages of its keys together, and costs as much CPU time as about ten such reads. */
+    private static final int MIN_KEYS_PER_TASK = 8;
 
     interface Reader {
         /** Returns the value of each key, or null after a failure. */

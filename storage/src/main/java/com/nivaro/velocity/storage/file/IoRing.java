@@ -89,7 +89,8 @@ final class IoRing {
         submissions.set(JAVA_INT, offset + LENGTH_FIELD, DirectFiles.BLOCK_BYTES);
         submissions.set(JAVA_LONG, offset + USER_DATA_FIELD, index);
         int ringIndex = (sequence + index) & (ENTRY_COUNT - 1);
-        submissionRing.set(JAVA_INT, getParameter(SUBMISSION_ARRAY_PARAMETER) + (long) ringIndex * Integer.BYTES, index);
+        submissionRing.set(
+                JAVA_INT, getParameter(SUBMISSION_ARRAY_PARAMETER) + (long) ringIndex * Integer.BYTES, index);
     }
 
     /** Submits the first {@code count} reads and waits for all. After a failure, the ring must not be used again. */

@@ -94,8 +94,8 @@ public final class HistoryStore implements AutoCloseable {
             long startCount = relocationCount.get();
             List<byte @Nullable []> values = new ArrayList<>(keys.size());
             try (IndexLookup lookup = index.openLookup()) {
-                for (byte[] key : keys) {
-                    values.add(findValue(lookup, key));
+                for (CandidateCursor candidates : lookup.findCandidates(keys)) {
+                    values.add(findValue(candidates, keys.get(values.size())));
                 }
             }
             if (relocationCount.get() == startCount) {
@@ -238,8 +238,7 @@ public final class HistoryStore implements AutoCloseable {
         return !state.segments().isLive(address);
     }
 
-    private byte @Nullable [] findValue(IndexLookup lookup, byte[] key) throws IOException {
-        CandidateCursor candidates = lookup.findCandidates(key, 0, key.length);
+    private byte @Nullable [] findValue(CandidateCursor candidates, byte[] key) throws IOException {
         byte[] value = null;
         int blockCount = 0;
         for (long address; value == null && (address = candidates.readNextAddress()) != RunIndex.NO_ADDRESS; ) {
