@@ -130,7 +130,7 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                 loggedEnd = ScanPosition.afterOffset(offsets.get(index - 1));
                 break;
             }
-            EventRecord event = EventRecord.findRetained(stream, stored[index], horizon.getTime(timeMillis));
+            EventRecord event = EventRecord.findRetained(stored[index], horizon.getExpiredTime(stream, timeMillis));
             // At another offset is a later event that uses the id of an expired one. The scan reaches it in its turn.
             if (event != null && event.offset() == offsets.get(index) && !event.isRejected()) {
                 entry.writeBoolean(true).writeSizedBytes(keys[index]).writeSizedBytes(event.array());

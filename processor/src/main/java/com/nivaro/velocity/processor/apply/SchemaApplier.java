@@ -48,6 +48,11 @@ public final class SchemaApplier {
                     .formatted(version, schema.getRevision(), previous.getRevision()));
         }
         List<Coverage> existing = windows.listCoverages();
+        for (StreamDefinition stream : previous.getStreams()) {
+            if (stream.retentionMillis() != schema.getStreams().get(stream.id()).retentionMillis()) {
+                progress.getHorizon().retainExpiredTime(stream, progress.getLogTime());
+            }
+        }
         components.changeSchema(schema);
         for (StreamDefinition stream : schema.getStreams()) {
             for (KeyWindows key : windows.listWindows(stream.id())) {
@@ -104,9 +109,9 @@ public final class SchemaApplier {
 
     /** Returns the time up to which the stream's retention may have deleted events. */
     private long findDeletedTime(StreamDefinition stream) {
-        long horizonTime = progress.getHorizon().getTime(progress.getLogTime());
-        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), horizonTime)
-                ? horizonTime - stream.retentionMillis()
+        long expiredTime = progress.getHorizon().getExpiredTime(stream, progress.getLogTime());
+        return windows.getStatistics(stream.id()).getEarliestTime() <= expiredTime
+                ? expiredTime
                 : EventStatistics.NO_TIME;
     }
 

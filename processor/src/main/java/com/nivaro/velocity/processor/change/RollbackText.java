@@ -21,7 +21,7 @@ public final class RollbackText {
 
     /**
      * Returns {@code earlierText} if it can follow {@code latest}. Otherwise it adds what no version can take back:
-     * newer streams, fields and parameters, wider ranges, and a shorter retention that has taken effect.
+     * newer streams, fields and parameters, and wider ranges.
      *
      * @throws SchemaException if {@code earlierText} has a mistake that release 0.1.0 accepted
      */
@@ -48,12 +48,6 @@ public final class RollbackText {
                         decision.getValueNode(),
                         "parameters");
             }
-            latest.getStreams().stream()
-                    .filter(serving -> serving.name().equals(getName(latestStream)) && serving.hasRetention())
-                    .forEach(serving -> putMember(
-                            stream,
-                            listMembers(parseYaml("retention: %sms".formatted(serving.retentionMillis())))
-                                    .getFirst()));
         }
         DumpSettings settings = DumpSettings.builder().setSplitLines(false).build();
         return new Present(settings)

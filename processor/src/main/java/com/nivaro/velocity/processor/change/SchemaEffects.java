@@ -166,13 +166,24 @@ public final class SchemaEffects {
                     stream.name(),
                     declared.decisions().get(declared.requiredDecisionId()).name());
         }
-        if (declared.retentionMillis() != stream.retentionMillis()) {
+        if (shortensRetention(declared)) {
             addEffect(
                     null,
-                    "events of %s that are older than %s ms are deleted, and no rollback lengthens the retention again",
+                    "events of %s that are older than %s ms are deleted, and no rollback restores them",
                     stream.name(),
                     declared.retentionMillis());
+        } else if (declared.retentionMillis() != stream.retentionMillis()) {
+            addEffect(null, "events of %s that have expired stay deleted, and their times stay refused", stream.name());
         }
+        if (declared.hasRetention() && !stream.hasRetention()) {
+            addEffect(null, "new events of %s are refused without a time, also after a rollback", stream.name());
+        }
+    }
+
+    private boolean shortensRetention(StreamDefinition declared) {
+        StreamDefinition served = before.getStreams().get(declared.id());
+        return declared.hasRetention()
+                && (!served.hasRetention() || declared.retentionMillis() < served.retentionMillis());
     }
 
     /** A window input has one bit per condition, and a pending version adds its conditions to those that serve. */
@@ -200,8 +211,7 @@ public final class SchemaEffects {
 
     private boolean hasDeletedEvents(StreamDefinition stream) {
         return partitions.isEmpty()
-                || stream.retentionMillis()
-                        != before.getStreams().get(stream.id()).retentionMillis()
+                || shortensRetention(stream)
                 || partitions.stream()
                         .anyMatch(partition -> partition.purgedStreamIds().contains(stream.id()));
     }

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,20 +56,6 @@ public final class Compatibility {
         requireCompatibleField(declaration, field, previous);
         if (previous != null && field.id() < previous.size() && !field.hasSameDefault(previous.get(field.id()))) {
             throw declaration.createError("default cannot change: stored events and their aggregates use it");
-        }
-    }
-
-    public static void requireCompatibleRetention(YamlValue stream, long retentionMillis, StreamDefinition previous) {
-        YamlValue reference = Objects.requireNonNullElse(stream.findMember("retention"), stream);
-        boolean hasRetention = retentionMillis != StreamDefinition.NO_RETENTION;
-        if (hasRetention && !previous.hasRetention()) {
-            throw reference.createError(
-                    "cannot be added to an existing stream: events without a time could be stored twice");
-        }
-        if (previous.hasRetention() && (!hasRetention || retentionMillis > previous.retentionMillis())) {
-            throw reference.createError(
-                    "the retention of %s ms can only shrink: a deleted event would be accepted again"
-                            .formatted(previous.retentionMillis()));
         }
     }
 

@@ -33,7 +33,6 @@ final class StreamParser {
                 retention == null ? StreamDefinition.NO_RETENTION : WindowParser.parseDurationMillis(retention);
         if (previous != null) {
             keys = Compatibility.mergeKeys(stream, keys, previous);
-            Compatibility.requireCompatibleRetention(stream, retentionMillis, previous);
         }
         List<FieldDefinition> stateFields =
                 parseStateFields(stream, fields, previous == null ? null : previous.stateFields());

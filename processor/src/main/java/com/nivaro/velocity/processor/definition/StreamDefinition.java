@@ -39,10 +39,6 @@ public record StreamDefinition(
         return retentionMillis != NO_RETENTION;
     }
 
-    public boolean isExpired(long eventTime, long logTime) {
-        return hasRetention() && eventTime <= logTime - retentionMillis;
-    }
-
     public StreamDefinition withKeys(List<KeyDefinition> newKeys) {
         return new StreamDefinition(
                 id, name, fields, newKeys, stateFields, decisions, requiredDecisionId, retentionMillis, hashAlgorithm);

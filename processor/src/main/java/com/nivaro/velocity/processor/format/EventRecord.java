@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
@@ -72,10 +71,9 @@ public record EventRecord(
     }
 
     /** Decodes a stored value. An expired record is absent, whether or not this replica has deleted it yet. */
-    public static @Nullable EventRecord findRetained(
-            StreamDefinition stream, byte @Nullable [] value, long horizonTime) {
+    public static @Nullable EventRecord findRetained(byte @Nullable [] value, long expiredTime) {
         EventRecord event = value == null ? null : decode(value);
-        return event == null || stream.isExpired(event.time(), horizonTime) ? null : event;
+        return event == null || event.time() <= expiredTime ? null : event;
     }
 
     /** Writes the part of the record of a plain append that precedes its fields. */

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.format;
 
-import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.jspecify.annotations.Nullable;
@@ -28,13 +27,13 @@ public final class FeedRecord {
     }
 
     /** Returns the {@link OutcomeRecord}, or null if it has expired. */
-    public static byte @Nullable [] findOutcome(StreamDefinition stream, byte @Nullable [] value, long horizonTime) {
+    public static byte @Nullable [] findOutcome(byte @Nullable [] value, long expiredTime) {
         if (value == null || value.length == 0 || value[0] != EVENT_VERSION) {
             return value;
         }
         ByteReader reader = new ByteReader(value, 1, value.length - 1);
         byte[] eventKey = reader.readSizedBytes();
-        EventRecord event = EventRecord.findRetained(stream, reader.readBytes(reader.getRemaining()), horizonTime);
+        EventRecord event = EventRecord.findRetained(reader.readBytes(reader.getRemaining()), expiredTime);
         return event == null ? null : event.findOutcome(eventKey);
     }
 

@@ -39,9 +39,7 @@ final class FeedRead implements PreparedRead {
         int highestLevel = Math.min(
                 FeedRecord.MAX_SPAN_LEVEL,
                 Long.SIZE - Long.numberOfLeadingZeros(components.feed().getCount(streamId)) - 1);
-        int spanCount = isPlainClient || !getStream().hasRetention()
-                ? 0
-                : Math.max(0, highestLevel - FeedRecord.MIN_SPAN_LEVEL + 1);
+        int spanCount = isPlainClient || !canExpire() ? 0 : Math.max(0, highestLevel - FeedRecord.MIN_SPAN_LEVEL + 1);
         keys = new byte[limit + spanCount][];
         Arrays.setAll(
                 keys,
@@ -89,7 +87,7 @@ final class FeedRead implements PreparedRead {
         int endIndex = findForkRefusal() == null ? limit : 0;
         for (long index = expiredCount; index < endIndex && isDecided(index) && pageBytes < MAX_PAGE_BYTES; index++) {
             byte[] outcome = findOutcome(stored[(int) index], asOf);
-            if (outcome == null && !isPlainClient && getStream().hasRetention()) {
+            if (outcome == null && !isPlainClient && canExpire()) {
                 expiredCount++;
                 continue;
             }
@@ -114,9 +112,7 @@ final class FeedRead implements PreparedRead {
     private long countExpiredInSpan(byte[] @Nullable [] stored, long asOf) {
         for (int index = keys.length - 1; index >= limit; index--) {
             byte[] span = stored[index];
-            if (span != null
-                    && isDecided(0)
-                    && getStream().isExpired(FeedRecord.getLatestTime(span), getHorizonTime(asOf))) {
+            if (span != null && isDecided(0) && FeedRecord.getLatestTime(span) <= getExpiredTime(asOf)) {
                 long spanLength = 1L << getSpanLevel(index);
                 return spanLength - (skipCount & (spanLength - 1));
             }
@@ -129,15 +125,19 @@ final class FeedRead implements PreparedRead {
     }
 
     private byte @Nullable [] findOutcome(byte @Nullable [] value, long asOf) {
-        return FeedRecord.findOutcome(getStream(), value, getHorizonTime(asOf));
+        return FeedRecord.findOutcome(value, getExpiredTime(asOf));
     }
 
     private int getSpanLevel(int keyIndex) {
         return FeedRecord.MIN_SPAN_LEVEL + keyIndex - limit;
     }
 
-    private long getHorizonTime(long asOf) {
-        return components.progress().getHorizon().getTime(asOf);
+    private boolean canExpire() {
+        return components.progress().getHorizon().canExpire(getStream());
+    }
+
+    private long getExpiredTime(long asOf) {
+        return components.progress().getHorizon().getExpiredTime(getStream(), asOf);
     }
 
     private StreamDefinition getStream() {

@@ -80,7 +80,7 @@ public record PreparedAppend(
             return false;
         }
         EventRecord original = EventRecord.decode(stored[0]);
-        if (stream.isExpired(original.time(), horizon.getTime(timeMillis))) {
+        if (original.time() <= horizon.getExpiredTime(stream, timeMillis)) {
             if (time > original.conflictTime()) {
                 return false;
             }
@@ -104,11 +104,17 @@ public record PreparedAppend(
     }
 
     private @Nullable String findTimeViolation(long timeMillis) {
-        if (stream.isExpired(time, horizon.getTime(timeMillis))) {
-            return time == NO_TIME
-                    ? "time is required, because stream %s has a retention".formatted(stream.name())
-                    : "time must be less than the retention of %s ms behind the cluster time"
-                            .formatted(stream.retentionMillis());
+        long expiredTime = horizon.getExpiredTime(stream, timeMillis);
+        if (time <= expiredTime) {
+            if (time == NO_TIME) {
+                return "time is required, because stream %s %s a retention"
+                        .formatted(stream.name(), stream.hasRetention() ? "has" : "has had");
+            }
+            return stream.hasRetention() && expiredTime == horizon.getTime(timeMillis) - stream.retentionMillis()
+                    ? "time must be less than the retention of %s ms behind the cluster time"
+                            .formatted(stream.retentionMillis())
+                    : "time must be after %s, up to which an earlier retention has expired events"
+                            .formatted(expiredTime);
         }
         return time > timeMillis + Limits.MAX_FUTURE_MILLIS ? FUTURE_MESSAGE : null;
     }
@@ -126,14 +132,14 @@ public record PreparedAppend(
     }
 
     /**
-     * A conflict tells the caller that no attempt with this payload ever takes effect. Where events expire, the record
-     * must therefore outlive the request's time; and a request whose time has expired may have been stored earlier.
+     * A conflict tells the caller that no attempt with this payload ever takes effect. Events expire, or may later, so the
+     * record must outlive the request's time; and a request whose time has expired may have been stored earlier.
      */
     private void writeConflict(EventRecord original, long timeMillis, ByteWriter entry) {
-        String violation = stream.hasRetention() ? findTimeViolation(timeMillis) : null;
+        String violation = horizon.canExpire(stream) ? findTimeViolation(timeMillis) : null;
         if (violation != null) {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
-        } else if (stream.hasRetention() && time > original.conflictTime()) {
+        } else if (time > original.conflictTime()) {
             int prefixOffset = CommandType.RECORD_CONFLICT.beginCommand(entry);
             entry.writeSizedBytes(recordKey).writeBytes(original.encodeWithConflictTime(time));
             SizePrefix.endContent(entry, prefixOffset);

@@ -55,8 +55,7 @@ record PreparedDecision(
             entry.writeSizedBytes(body.array());
             KeyStateUpdates.writeSnapshot(stream, body.hasEvent(), progress, stored, entry);
             EventRecord event = body.hasEvent()
-                    ? EventRecord.findRetained(
-                            stream, stored[1], progress.getHorizon().getTime(timeMillis))
+                    ? EventRecord.findRetained(stored[1], progress.getHorizon().getExpiredTime(stream, timeMillis))
                     : null;
             if (event != null) {
                 entry.writeBytes(event.array());

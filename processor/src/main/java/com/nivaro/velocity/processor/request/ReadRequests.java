@@ -209,7 +209,7 @@ public final class ReadRequests {
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             StreamDefinition stream = components.getSchema().getStreams().get(streamId);
             EventRecord event = EventRecord.findRetained(
-                    stream, stored[0], components.progress().getHorizon().getTime(asOf));
+                    stored[0], components.progress().getHorizon().getExpiredTime(stream, asOf));
             if (event == null || event.isRejected()) {
                 answer.writeBoolean(false);
                 return;

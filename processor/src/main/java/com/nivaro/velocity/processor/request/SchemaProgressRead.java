@@ -82,7 +82,7 @@ public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon hori
     }
 
     private boolean hasDeletedEvents(StreamDefinition stream, long asOf) {
-        return stream.isExpired(windows.getStatistics(stream.id()).getEarliestTime(), horizon.getTime(asOf));
+        return windows.getStatistics(stream.id()).getEarliestTime() <= horizon.getExpiredTime(stream, asOf);
     }
 
     private SchemaProgress.Stream describeStream(int streamId, long asOf) {

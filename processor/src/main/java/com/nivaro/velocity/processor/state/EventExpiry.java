@@ -8,16 +8,16 @@ public final class EventExpiry {
 
     public static RecordExpiry create(PartitionComponents components) {
         ApplyProgress progress = components.progress();
-        long horizonTime = progress.getHorizon().getTime(progress.getLogTime());
+        RetentionHorizon horizon = progress.getHorizon();
+        long logTime = progress.getLogTime();
         return new RecordExpiry(
-                progress.getLogTime(),
-                horizonTime - RecordExpiry.ANSWER_RETENTION_MILLIS,
+                logTime,
+                horizon.getTime(logTime) - RecordExpiry.ANSWER_RETENTION_MILLIS,
                 components.outbox().getTrimmedOffset(progress.getOffset()),
                 components.getSchema().getStreams().stream()
-                        .map(stream -> stream.hasRetention()
-                                ? new RecordExpiry.Stream(
-                                        stream.retentionMillis(), horizonTime - stream.retentionMillis())
-                                : new RecordExpiry.Stream(Long.MAX_VALUE, Long.MIN_VALUE))
+                        .map(stream -> new RecordExpiry.Stream(
+                                stream.hasRetention() ? stream.retentionMillis() : Long.MAX_VALUE,
+                                horizon.getExpiredTime(stream, logTime)))
                         .toList());
     }
 }

@@ -4,10 +4,10 @@ import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.FormatVersions;
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,12 +16,6 @@ import org.jspecify.annotations.Nullable;
  * {@code position} and {@code var} as_of of the answer, and the {@code aggregates}.
  */
 public final class FirstAnswers {
-    /** How long after its as_of an answer is replayed. */
-    static final long RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
-
-    /** A purge copies every record of the partition, so answers cause at most one in six days. */
-    static final long PURGE_DELAY_MILLIS = TimeUnit.DAYS.toMillis(7);
-
     private static final int VERSION = 1;
     private static final byte[] NO_AGGREGATES = {0};
 
@@ -38,7 +32,7 @@ public final class FirstAnswers {
         }
 
         boolean isExpired(long logTime) {
-            return asOf <= logTime - RETENTION_MILLIS;
+            return asOf <= logTime - RecordExpiry.ANSWER_RETENTION_MILLIS;
         }
     }
 

@@ -56,7 +56,7 @@ class RollbackTextTest {
         assertThat(stream.stateFields())
                 .extracting(FieldDefinition::defaultNumber)
                 .containsExactly(10L, 1L);
-        assertThat(stream.retentionMillis()).isEqualTo(3_600_000);
+        assertThat(stream.retentionMillis()).isEqualTo(7_200_000);
     }
 
     @Test

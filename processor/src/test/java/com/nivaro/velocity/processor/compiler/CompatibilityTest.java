@@ -46,9 +46,6 @@ class CompatibilityTest {
             default: none            | default: other                  | 6: city: default cannot change
             default: none            | optional: true                  | 6: city: cannot change between required
             min: 0                   | min: 1                          | 7: amount: the range from min=0
-            retention: 30d           | retention: 31d                  | 10: retention: the retention of 2592000000 ms can only shrink
-            retention: 30d           | '# none'                        | 2: charges: the retention of 2592000000 ms can only shrink
-            primary_key: user        | primary_key: user, retention: 1d | 16: retention: cannot be added
             [card, shop]             | [shop, card]                    | 12: pair: the fields of a key cannot change
             {limit:                  | {ceiling:                       | 2: charges: state field limit cannot be removed
             target: event            | target: key                     | 15: target: cannot change
