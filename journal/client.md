@@ -51,6 +51,16 @@ failed none. The I/O thread's user time, recorded in one run, was 0.8 µs in all
 thread writes to 18 sockets as often as it can, and batches grow only once it is busy. Fewer connections per client or a linger
 would reduce that. The client now limits its rate of writes: see [write pacing](write-pacing.md).
 
+## Removing work from a call
+
+Measured with the [generator's stub](load-generator.md#one-cpu-for-a-sender-and-its-clients) on a loaded machine.
+
+| Change | Measured | Verdict |
+|---|---|---|
+| A sensitive value is hashed inside the request's body, instead of being copied, formatted as a UUID and parsed again; reads have smaller buffers; the I/O thread counts releases without an atomic operation | Together 170 to 325 fewer bytes per authorization, of 2,100. The CPU time was within the noise of 20% | Kept |
+| An append or read reports to the observer itself, instead of through two further futures and a callback | Not measured, because the generator has no observer | Kept |
+| Before a batch of responses is completed, one pass loads each request, its callback and its neighbours in the timing wheel | I/O thread 1,233, 1,195 and 1,474 ns against 1,179, 1,048 and 1,599 ns | Rejected. Each miss moved into the new pass and stayed as long, because the loads of one request depend on each other |
+
 ## A paused replica
 
 One caller in zone c alternated an append and a token read on a real three-node cluster with no injected latency, for 2.5 s per

@@ -85,3 +85,50 @@ Since [local answers](local-answers.md), 2,025 connections need only 1 to 1.7 co
 G1 on the nodes collapsed at 750,000/s.
 
 At 1,000,000/s, with 2, 3 and 5 CPUs, p99.9 was 32 ms with five shards and 128 ms with four. It was 28 ms with five shards when the senders shared the clients' CPUs, but they were then 11 ms late.
+
+## One CPU for a sender and its clients
+
+Most runs above 600,000/s were invalid. `GeneratorBenchmark` measures the generator and its clients against `StubCluster`, which answers with made-up values from one thread.
+**Every figure of this section is from a machine that other work loaded**, at a load average of 9 to 87. Equal runs differ by up to 40%, and a pinned CPU was not free of other threads.
+Costs are per authorization of `peak.yaml`, which includes 0.26 other requests.
+
+At 2,000,000/s on three sender CPUs and four client CPUs, the previous generator fell 3 s behind. Its profile had no expensive algorithm. The top entries were first
+loads of objects that another CPU had written, and atomic counters that the threads of a zone shared. A request is about ten objects, and each moved from the sender's cache
+to the I/O thread's.
+
+| Change | Measured | Verdict |
+|---|---|---|
+| A sender and its clients' I/O threads share one CPU; histograms per sender, cumulative, with 5 atomic operations per request instead of 11; a sample of the tokens; history chunks allocated ahead | See the next table | Kept. Measured together |
+| That, with the default scheduler | Send delay p99.9 2.8 ms at 1,000,000/s on six CPUs, against 3.9 ms before | |
+| With a time slice of 100 µs for the senders | 0.57 ms | **Kept.** The same setting gained little [earlier](#send-delay), when all threads shared saturated CPUs |
+| With `SCHED_FIFO` for the senders | 0.23 ms, but at 2,000,000/s the run collapsed | Rejected. A sender spins in the client's queue while the I/O thread that it has preempted is growing that queue |
+| A busy sender sleeps at least 300 µs instead of 100 µs | Sender 1,174 to 910 ns, one pair of runs | Kept, from 100,000 requests/s per sender on. It adds about 0.1 ms to the mean measured latency there |
+| Shenandoah with huge pages, compressed pointers and compact headers | 1,380 instead of 1,790 bytes, but 2.18 instead of 1.99 µs, and five times the collector's CPU | Rejected. Wrong guess: the 4 KiB pages of ZGC's heap are not the cost |
+| A longer prefetch distance for allocation | Within noise, three pairs | Rejected |
+
+One sender at 250,000/s, with the stub polling every 5 ms. The three variants ran at the same time on different CPUs, three times:
+
+| | Sender ns | I/O thread ns | Total µs | Bytes allocated |
+|---|---|---|---|---|
+| Before | 1,323, 1,321, 1,582 | 1,456, 2,010, 1,916 | 2.78, 3.33, 3.50 | 2,082 to 2,151 |
+| Only the [client's changes](client.md#removing-work-from-a-call) | 1,513, 1,250, 1,491 | 1,669, 1,864, 2,189 | 3.18, 3.11, 3.68 | 1,826 to 1,913 |
+| All changes | 1,076, 862, 1,032 | 1,482, 1,257, 1,654 | 2.56, 2.12, 2.69 | 1,792 to 1,896 |
+
+At a load average of 27 the last row cost 1.99 µs. The prototype's generator and client cost 1.07 µs, with no object per request. The public API needs strings for the id and
+both keys, an event, a future, its callback and a result, which is about 1,200 bytes. Socket writes are an eighth of the cost, and the three reads of the clock a twentieth.
+
+The delay line's TUN devices now offload TCP checksums. Between writes of 4,000 and 60,000 bytes, its cost per byte fell from 0.61, 0.61 and 0.49 ns to 0.46, 0.35 and 0.43 ns
+in alternate runs. At 300 bytes per authorization and 2,000,000/s that is a quarter of a CPU; the rest of its time is per packet and per wake-up.
+
+The history is not level: it grows by about 10 MB/s at 2,000,000/s, by calculation, two thirds of it for the hot merchant. Checking it during the run would take CPU from the senders, and
+writing it to a file would compete with the nodes' syncs. Neither was built.
+
+## Retention, and guarded appends
+
+| Question | Choice | Rejected, without building it |
+|---|---|---|
+| Which charges are retained | Each sender records its transaction count once per second, which bounds any charge's time from below | A time per charge: 8 bytes instead of one bit |
+| An unknown outcome early in a long run | A thread retries it within two timeouts | Accepting `invalid_input` for an expired retry, which leaves the hot merchant without an exact model |
+| Uneven zones | Senders stay equal, and pick a client by weight | Senders with unequal rates: their transaction indexes drift apart, so the zones would burst on different cards |
+| Approvals | Replay each verified card's events in log order against the limit | Comparing with the answer's own `approved_spend_today`, which trusts the engine |
+| Nodes of 0.1.0 | A parameter leaves out two features, and `benchmarks/run` sets it only for another checkout | Detecting them by their errors, which would hide a regression |

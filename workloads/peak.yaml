@@ -8,17 +8,26 @@ warmup: 3s                     # at the full rate; not measured. 5m fills the wi
 duration: 60s                  # measured
 surge_duration: 0s             # whole seconds at the start of the measurement,
 surge_factor: 2                # in which the rate is multiplied by this
+ramp_depth: 0                  # the rate falls linearly by this share and rises again,
+ramp_period: 20s               # once in this time, starting from its lowest value at the start of the measurement
+batch_size: 1                  # requests of a sender that are due at the same instant
+zone_weights: ""               # the zones' relative shares of the requests, such as "7 2 1"; by default equal
 
 connection_count: 64           # rounded up, so that every zone has the same number of clients
 senders_per_zone: 0            # threads; 0: one for each CPU that benchmarks/run gives them, otherwise 1
 timeout: 2s                    # of one request, with the client's own retries
+attempt_timeout: 0s            # if not 0, an authorization is a call with this timeout, which the generator repeats
+max_attempt_count: 4           # after a retryable error, until it has made this many
 max_in_flight: 300000          # over all clients; further requests fail as overloaded
 
 card_count: 40000000
 card_skew: 0.7                 # Zipf exponent; 0 is uniform
+new_card_share: 0              # of authorizations, each on a card that no other event has
 merchant_count: 2000000
 merchant_skew: 0.7
 hot_merchant_share: 0.05
+hot_merchant_count: 1          # they divide that share equally
+id_format: uuid                # or long, for 64 hexadecimal digits; or sequential, for a decimal counter
 time_ordered_ids: false        # UUID version 7 instead of version 4
 amount_median: 2500            # log-normal, in minor units
 amount_sigma: 1.2
@@ -28,6 +37,8 @@ max_event_age: 300ms           # event times are uniformly up to this old,
 late_event_share: 0.005        # and this share of them
 max_late_event_age: 5s         # up to this old
 exclude_current_share: 0       # authorizations that ask for the values before their event; 0.25 in fault tests
+guard_decision: ""             # a decision that every append names, which must approve exactly
+daily_limit: 100000            # this much per card and UTC day, and store declined events
 retry_share: 0.001             # authorizations that are sent again, through any zone
 max_retry_delay: 20ms          # after the first attempt, answered or not; also for replayed refunds
 
@@ -45,12 +56,15 @@ refund_ratio: 0.01             # per authorization
 partial_refund_share: 0.3
 racing_refund_share: 0.1       # every zone refunds the same charge at once, each with its own idempotency key
 replayed_refund_share: 0.05    # sent again with the same idempotency key
-old_refund_share: 0.5          # of any charge of the run, instead of one of the last 5 seconds
+old_refund_share: 0.5          # of any retained charge of the run, instead of one of the last 5 seconds
+hot_refund_share: 0            # instead a small part of the one charge that all zones refund during a second
 
 latency_limit: 20ms            # of authorizations and reads
 refund_latency_limit: 50ms
 
 window: 5m                     # of count_5m and spend_5m in the cluster's schema
+retention: 0s                  # of the stream in the cluster's schema; 0 is none
 verified_rate: 2000            # events per second on sampled cards, and as many on sampled merchants, besides hot keys
 max_clock_skew: 5s             # between as_of and the generator's clock
 audit_timeout: 120s            # how long the final verification retries one request
+cluster_is_first_release: false  # leaves out what release 0.1.0 lacks: partial answers, and replays of exclude_current

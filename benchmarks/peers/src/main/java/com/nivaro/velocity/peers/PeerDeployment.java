@@ -26,7 +26,7 @@ final class PeerDeployment implements Deployment {
 
     @Override
     public StepResult.Traffic runWorkload(Workload workload, ResourceMeter meter) throws InterruptedException {
-        PeerRun run = new PeerRun(workload, zones, System.out);
+        PeerRun run = new PeerRun(workload, zones, System.out, lab.getSenderCpus());
         run.awaitMeasurementStart();
         meter.measureUsage(workload.duration());
         lab.checkServers();

@@ -3,6 +3,7 @@ package com.nivaro.velocity.peers;
 import static com.nivaro.velocity.testkit.lab.LabTopology.ZONES;
 
 import com.nivaro.velocity.testkit.cluster.Installation;
+import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.lab.LabOptions;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
 import com.nivaro.velocity.testkit.os.CpuSet;
@@ -32,9 +33,10 @@ public final class PeerLab {
     private final int cpusPerZone;
     private final Path directory;
     private final ZoneLab lab;
+    private final CpuSet senderCpus;
     private final Map<String, DetachedProcess> serversByName = new LinkedHashMap<>();
 
-    /** Pins this process to the CPUs that no zone has. */
+    /** Pins this process to the CPUs that neither a zone nor the delay line has. */
     PeerLab(CompareOptions options) {
         cpusPerZone = options.cpusPerZone;
         try {
@@ -43,12 +45,20 @@ public final class PeerLab {
             throw new UncheckedIOException(exception);
         }
         CpuSet remainingCpus = allCpus.getSubset(ZONES.size() * cpusPerZone, allCpus.getCount());
-        remainingCpus.pinCurrentProcess();
+        ToolCpus toolCpus = ToolCpus.divideCpus(remainingCpus);
+        senderCpus = toolCpus.senders();
+        // A peer's client has threads of its own, which may need all of these CPUs.
+        toolCpus.getGeneratorCpus().pinCurrentProcess();
         // The hook waits for this lock, so it also removes a lab that is starting.
         synchronized (this) {
             Runtime.getRuntime().addShutdownHook(new Thread(this::deleteLab, "delete-lab"));
-            lab = ZoneLab.startLab(directory, LabOptions.createDefaults(options.getZoneRoundTrip(), remainingCpus));
+            lab = ZoneLab.startLab(
+                    directory, LabOptions.createDefaults(options.getZoneRoundTrip(), toolCpus.delayLine()));
         }
+    }
+
+    CpuSet getSenderCpus() {
+        return senderCpus;
     }
 
     public String getHost(String zone) {

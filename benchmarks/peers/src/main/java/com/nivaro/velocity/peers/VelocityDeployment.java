@@ -4,6 +4,7 @@ import com.nivaro.velocity.testkit.cluster.ClusterSettings;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.cluster.TemporaryCluster;
+import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.load.LoadOptions;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.report.LoadReport;
@@ -12,6 +13,7 @@ import com.nivaro.velocity.testkit.workload.Workload;
 /** Three Velocity nodes with default settings, under the whole workload. */
 final class VelocityDeployment implements Deployment {
     private final LocalCluster cluster;
+    private final ToolCpus toolCpus;
 
     VelocityDeployment(CompareOptions options) {
         TemporaryCluster temporaryCluster = new TemporaryCluster(options.getDataDirectory());
@@ -21,7 +23,8 @@ final class VelocityDeployment implements Deployment {
         if (cluster.getState().lab() == null) {
             throw new IllegalStateException("the cluster runs on " + temporaryCluster.describeNetwork());
         }
-        cluster.getRemainingCpus().pinCurrentProcess();
+        toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
+        toolCpus.otherThreads().pinCurrentProcess();
     }
 
     @Override
@@ -32,7 +35,7 @@ final class VelocityDeployment implements Deployment {
 
     @Override
     public StepResult.Traffic runWorkload(Workload workload, ResourceMeter meter) throws InterruptedException {
-        LoadOptions options = cluster.createLoadOptions(System.out);
+        LoadOptions options = cluster.createLoadOptions(System.out).withSenderCpus(toolCpus.senders());
         try (LoadRun run = LoadRun.start(workload, options)) {
             run.awaitMeasurementStart();
             meter.measureUsage(workload.duration());

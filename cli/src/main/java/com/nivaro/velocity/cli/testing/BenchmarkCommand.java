@@ -2,7 +2,9 @@ package com.nivaro.velocity.cli.testing;
 
 import com.nivaro.velocity.cli.common.ClusterShapeOptions;
 import com.nivaro.velocity.cli.common.TextTable;
+import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import com.nivaro.velocity.testkit.cluster.ClusterPlan;
 import com.nivaro.velocity.testkit.cluster.ClusterSettings;
 import com.nivaro.velocity.testkit.cluster.Installation;
@@ -13,14 +15,22 @@ import com.nivaro.velocity.testkit.cluster.ToolCpus;
 import com.nivaro.velocity.testkit.load.LoadOptions;
 import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.os.CpuSet;
+import com.nivaro.velocity.testkit.os.HostProbe;
 import com.nivaro.velocity.testkit.os.IdlePoller;
 import com.nivaro.velocity.testkit.report.LoadReport;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import com.nivaro.velocity.testkit.workload.Workload;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -35,8 +45,9 @@ import picocli.CommandLine.Option;
         description = "Start a cluster, apply a workload at each rate, and print the latencies and the sustained rate.")
 public final class BenchmarkCommand implements Callable<Integer> {
     private static final int DEFAULT_CPUS_PER_NODE = 8;
+    private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
 
-    private record Result(LoadReport report, double cpuMicrosPerAuthorization) {
+    private record Result(LoadReport report, double cpuMicrosPerAuthorization, String summary) {
         boolean isSustained() {
             return report.limitHeld() && report.valid() && report.violationCount() == 0;
         }
@@ -84,36 +95,77 @@ public final class BenchmarkCommand implements Callable<Integer> {
     @Option(names = "--data-directory", paramLabel = "D", description = "Holds the nodes' files (default: clusters/).")
     private @Nullable Path dataDirectory;
 
-    @Override
-    public Integer call() throws InterruptedException {
-        List<Workload> workloads = rates.isEmpty()
-                ? List.of(workloadOptions.loadWorkload(null))
-                : rates.stream().map(workloadOptions::loadWorkload).toList();
+    @Option(
+            names = "--node-checkout",
+            paramLabel = "D",
+            description = "Start the nodes from this checkout, and only the generator from the current one.")
+    private @Nullable Path nodeCheckout;
 
+    @Option(
+            names = "--node-setting",
+            paramLabel = "NAME=VALUE",
+            description = "A setting of every node's configuration.")
+    private Map<String, String> nodeSettings = new LinkedHashMap<>();
+
+    /** The authorizations of all rates so far, by the epoch millisecond at which their second ended. */
+    private final NavigableMap<Long, Long> eventCountByTime = new TreeMap<>();
+
+    @Override
+    public Integer call() throws InterruptedException, IOException {
+        List<Workload> workloads = loadWorkloads();
         Path parentDirectory = Objects.requireNonNullElse(
                 dataDirectory, Installation.findInstallation().getDefaultDataDirectory());
         List<Result> results = new ArrayList<>();
+        Installation installation =
+                nodeCheckout == null ? Installation.findInstallation() : Installation.buildCheckout(nodeCheckout);
         String setup;
-        try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory);
+        try (TemporaryCluster temporaryCluster = new TemporaryCluster(parentDirectory, installation);
                 IdlePoller _ = pollsIdleCpus ? new IdlePoller() : null) {
             CpuSet allCpus = CpuSet.getAllowedCpus();
-            LocalCluster cluster = temporaryCluster.startCluster(resolveSettings(allCpus));
+            LocalCluster cluster = temporaryCluster.startCluster(
+                    addRetention(
+                            resolveSettings(allCpus),
+                            workloads.getFirst().retention(),
+                            temporaryCluster.getCluster().getDirectory()),
+                    nodeSettings);
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
             toolCpus.otherThreads().pinCurrentProcess();
             setup = describeCluster(cluster.getState().plan(), allCpus) + "; " + temporaryCluster.describeNetwork();
             System.out.println(setup);
-            for (Workload workload : workloads) {
-                results.add(runWorkload(cluster, workload, toolCpus.senders()));
+            if (nodeCheckout != null && isFirstRelease(cluster)) {
+                workloadOptions.addDefault("cluster_is_first_release", "true");
+                workloads = loadWorkloads();
+            }
+            try (HostProbe probe = new HostProbe(cluster.getDirectory().resolve("fsync-probe"))) {
+                for (Workload workload : workloads) {
+                    // A checkpoint would change the next rate's start or the restart, and needs every node.
+                    boolean measuresStorage = results.size() == workloads.size() - 1 && !timesRestart && !killsZone;
+                    results.add(runWorkload(cluster, workload, toolCpus.senders(), probe, measuresStorage));
+                }
             }
             if (timesRestart) {
                 timeRestart(cluster);
             }
         }
-        System.out.printf("%n%s%n", setup);
+        System.out.printf("%n%s%n%s", setup, results.getLast().summary());
         printSummary(results);
         return results.stream().allMatch(result -> result.report().violationCount() == 0)
                 ? ExitCode.OK
                 : ExitCode.SOFTWARE;
+    }
+
+    private List<Workload> loadWorkloads() {
+        return rates.isEmpty()
+                ? List.of(workloadOptions.loadWorkload(null))
+                : rates.stream().map(workloadOptions::loadWorkload).toList();
+    }
+
+    /** Release 0.1.0 has no feature levels. */
+    private static boolean isFirstRelease(LocalCluster cluster) {
+        try (VelocityClient client = cluster.connectClient(STATUS_TIMEOUT)) {
+            return client.getStatus().nodes().stream()
+                    .noneMatch(node -> node.counters().containsKey(FeatureLevels.ACTIVE_LEVEL_COUNTER));
+        }
     }
 
     // Nodes are pinned by default if that leaves as many CPUs to the generator and the delay line as one node has.
@@ -123,6 +175,18 @@ public final class BenchmarkCommand implements Callable<Integer> {
         return settings.cpusPerNode() == null && allCpus.getCount() >= (nodeCount + 1) * DEFAULT_CPUS_PER_NODE
                 ? settings.withCpusPerNode(DEFAULT_CPUS_PER_NODE)
                 : settings;
+    }
+
+    private static ClusterSettings addRetention(ClusterSettings settings, Duration retention, Path clusterDirectory)
+            throws IOException {
+        if (retention.isZero()) {
+            return settings;
+        }
+        Path source = Objects.requireNonNullElse(
+                settings.schemaFile(), Installation.findInstallation().getDefaultSchema());
+        Path target = Files.createDirectories(clusterDirectory).resolve("schema-with-retention.yaml");
+        return settings.withSchemaFile(
+                Files.writeString(target, PaymentsSchema.addRetention(Files.readString(source), retention)));
     }
 
     private String describeCluster(ClusterPlan plan, CpuSet allCpus) {
@@ -136,13 +200,19 @@ public final class BenchmarkCommand implements Callable<Integer> {
                         plan.shardCount(),
                         plan.partitionCount(),
                         (plan.usesTls() ? ", TLS" : "") + (plan.usesAuthentication() ? ", authentication" : ""),
-                        pollsIdleCpus ? ", idle polling" : "");
+                        (pollsIdleCpus ? ", idle polling" : "")
+                                + (nodeCheckout == null ? "" : ", from " + nodeCheckout)
+                                + (nodeSettings.isEmpty() ? "" : ", with " + nodeSettings));
     }
 
-    private Result runWorkload(LocalCluster cluster, Workload workload, CpuSet senderCpus) throws InterruptedException {
+    private Result runWorkload(
+            LocalCluster cluster, Workload workload, CpuSet senderCpus, HostProbe probe, boolean measuresStorage)
+            throws InterruptedException {
         System.out.printf("%nOffering %.0f authorizations/s%n", workload.rate());
-        ResourceMonitor monitor = new ResourceMonitor(cluster, workload.rate());
-        LoadOptions options = cluster.createLoadOptions(System.out).withSenderCpus(senderCpus);
+        ResourceMonitor monitor = new ResourceMonitor(cluster, workload.getMeanRate());
+        HostTimeline host = new HostTimeline(probe);
+        LoadOptions options =
+                cluster.createLoadOptions(System.out).withSenderCpus(senderCpus).withProgressSuffix(host::finishSecond);
         try (LoadRun run = LoadRun.start(workload, options)) {
             Predicate<LocalNode> isKilled =
                     node -> killsZone && node.zone().equals(cluster.getZones().getLast());
@@ -150,13 +220,33 @@ public final class BenchmarkCommand implements Callable<Integer> {
             run.awaitMeasurementStart();
             monitor.recordSamples(workload.duration());
             run.awaitTrafficEnd();
+            long retainedCount = countRetainedEvents(run.getTimeSeries(), workload.retention());
             // Reports a node that crashed, with its log, before the directory is deleted.
             cluster.waitUntilServing(
                     cluster.getNodes().stream().filter(isKilled.negate()).toList());
+            String storage = measuresStorage
+                    ? "At rest      %s%n".formatted(StoredBytes.measureAfterCheckpoint(cluster, retainedCount))
+                    : "";
             LoadReport report = run.awaitReport();
-            System.out.printf("%n%s%n%s", monitor.formatSamples(), report.toTable());
-            return new Result(report, monitor.getMicrosPerAuthorization());
+            String summary = host.formatSummary(report) + monitor.formatSummary() + storage;
+            System.out.printf("%n%s%n%s%s", monitor.formatSamples(), report.toTable(), summary);
+            return new Result(report, monitor.getMicrosPerAuthorization(), summary);
         }
+    }
+
+    /** Adds the {@code seconds} of the traffic that has just ended to those of the earlier rates. */
+    private long countRetainedEvents(List<LoadReport.Second> seconds, Duration retention) {
+        long nowMillis = System.currentTimeMillis();
+        for (LoadReport.Second second : seconds) {
+            long endMillis = nowMillis - 1000L * Math.max(0, seconds.getLast().second() - 1 - second.second());
+            eventCountByTime.merge(endMillis, second.count(), Long::sum);
+        }
+        return eventCountByTime
+                .tailMap(retention.isZero() ? 0 : nowMillis - retention.toMillis(), false)
+                .values()
+                .stream()
+                .mapToLong(Long::longValue)
+                .sum();
     }
 
     private static void timeRestart(LocalCluster cluster) {

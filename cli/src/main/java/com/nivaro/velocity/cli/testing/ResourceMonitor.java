@@ -1,23 +1,37 @@
 package com.nivaro.velocity.cli.testing;
 
 import com.nivaro.velocity.cli.common.TextTable;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.testkit.cluster.LocalCluster;
 import com.nivaro.velocity.testkit.cluster.LocalNode;
 import com.nivaro.velocity.testkit.lab.ZoneLab;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
 import com.nivaro.velocity.testkit.os.Directories;
+import com.nivaro.velocity.testkit.os.ThreadUsage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
 
 /** Samples the CPU time, memory and disk use of a local cluster's processes and of this one. */
 final class ResourceMonitor {
     private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(30);
+    /** Smaller parts of a total are not listed. */
+    private static final double MIN_LISTED_SHARE = 0.005;
+
     private static final String WAL_DIRECTORY_NAME = "wal";
 
-    private record Usage(long cpuNanos, long residentBytes, long walBytes, long stateBytes) {}
+    private record Usage(
+            long cpuNanos,
+            long residentBytes,
+            long walBytes,
+            long stateBytes,
+            long writtenBytes,
+            ThreadUsage threads) {}
 
     private record Sample(long timeNanos, List<Usage> nodes, long generatorCpuNanos, long labCpuNanos) {
         long getNodeCpuNanos() {
@@ -75,14 +89,51 @@ final class ResourceMonitor {
                         usage.stateBytes() >> 20);
             }
         }
+        return table.formatTable();
+    }
+
+    /** Describes the whole measurement. */
+    String formatSummary() {
+        Sample first = samples.getFirst();
         Sample last = samples.getLast();
-        return table.formatTable()
-                + String.format(
-                        Locale.ROOT,
-                        "Cores: nodes %.2f, generator %.2f, delay line %.2f%n",
-                        getCores(last.getNodeCpuNanos() - first.getNodeCpuNanos(), first, last),
-                        getCores(last.generatorCpuNanos() - first.generatorCpuNanos(), first, last),
-                        getCores(last.labCpuNanos() - first.labCpuNanos(), first, last));
+        double eventCount = rate * (double) (last.timeNanos() - first.timeNanos()) / 1e9;
+        Map<String, Double> microsByGroup = new HashMap<>();
+        long writtenBytes = 0;
+        for (int nodeIndex = 0; nodeIndex < last.nodes().size(); nodeIndex++) {
+            Usage start = first.nodes().get(nodeIndex);
+            Usage end = last.nodes().get(nodeIndex);
+            writtenBytes += end.writtenBytes() - start.writtenBytes();
+            end.threads()
+                    .getCpuNanosSince(start.threads())
+                    .forEach((group, cpuNanos) -> microsByGroup.merge(group, cpuNanos / 1e3 / eventCount, Double::sum));
+        }
+        long replicaCount = ClusterLayout.ZONE_COUNT
+                * last.nodes().stream().filter(node -> node.residentBytes() > 0).count()
+                / last.nodes().size();
+        return String.format(
+                Locale.ROOT,
+                "CPU us       %.2f (%s)%nCores        nodes %.2f, generator %.2f, delay line %.2f%n"
+                        + "Written      %.1f B per event and replica%nResident     %s MiB%n",
+                getMicrosPerAuthorization(),
+                formatShares(microsByGroup, "%s %.2f"),
+                getCores(last.getNodeCpuNanos() - first.getNodeCpuNanos(), first, last),
+                getCores(last.generatorCpuNanos() - first.generatorCpuNanos(), first, last),
+                getCores(last.labCpuNanos() - first.labCpuNanos(), first, last),
+                (double) writtenBytes / eventCount / (double) replicaCount,
+                last.nodes().stream()
+                        .map(node -> Long.toString(node.residentBytes() >> 20))
+                        .collect(Collectors.joining(", ")));
+    }
+
+    /** Lists the parts of a total, largest first. {@code format} takes a name and a value. */
+    static String formatShares(Map<String, Double> valueByName, String format) {
+        double total =
+                valueByName.values().stream().mapToDouble(Double::doubleValue).sum();
+        return valueByName.entrySet().stream()
+                .filter(entry -> entry.getValue() >= MIN_LISTED_SHARE * total)
+                .sorted(Map.Entry.<String, Double>comparingByValue().reversed())
+                .map(entry -> String.format(Locale.ROOT, format, entry.getKey(), entry.getValue()))
+                .collect(Collectors.joining(", "));
     }
 
     private Sample takeSample() {
@@ -100,7 +151,13 @@ final class ResourceMonitor {
         Path dataDirectory = Path.of(node.dataDirectory());
         long walBytes = Directories.getTreeBytes(dataDirectory.resolve(WAL_DIRECTORY_NAME));
         long stateBytes = Math.max(0, Directories.getTreeBytes(dataDirectory) - walBytes);
-        return new Usage(cpuNanos, process.getResidentBytes(), walBytes, stateBytes);
+        return new Usage(
+                cpuNanos,
+                process.getResidentBytes(),
+                walBytes,
+                stateBytes,
+                process.getWrittenBytes(),
+                ThreadUsage.measureProcess(process.pid()));
     }
 
     private static double getCores(long cpuNanos, Sample from, Sample to) {

@@ -21,6 +21,9 @@ final class WorkloadOptions {
     @Option(names = "--seed", paramLabel = "N", description = "The seed of the traffic.")
     private @Nullable String seed;
 
+    @Option(names = "--retention", paramLabel = "D", description = "The retention of the stream (default: none).")
+    private @Nullable String retention;
+
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Any parameter of workloads/peak.yaml.")
     private Map<String, String> overrides = new LinkedHashMap<>();
 
@@ -30,6 +33,7 @@ final class WorkloadOptions {
         addOverride("duration", duration);
         addOverride("warmup", warmup);
         addOverride("seed", seed);
+        addOverride("retention", retention);
         return Workload.load(workloadFile, overrides);
     }
 

@@ -32,6 +32,19 @@ public record ClusterSettings(
                 usesAuthentication);
     }
 
+    public ClusterSettings withSchemaFile(Path file) {
+        return new ClusterSettings(
+                nodeCount,
+                basePort,
+                file,
+                cpusPerNode,
+                shardCount,
+                partitionCount,
+                zoneRoundTrip,
+                usesTls,
+                usesAuthentication);
+    }
+
     public ClusterSettings withCpusPerNode(int count) {
         return new ClusterSettings(
                 nodeCount,

@@ -9,18 +9,36 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The checkout or unpacked archive that this process runs from. Nodes are started on this process's class path.
+ * A checkout or an unpacked archive, from which nodes are started.
  *
  * @param nodeMainClass runs a node when it is given the arguments {@code server --config FILE}
  */
-public record Installation(Path homeDirectory, String nodeMainClass) {
-    /** Reads the system property {@code velocity.home}, which {@code bin/velocity} and the build's tests set. */
+public record Installation(Path homeDirectory, String classPath, String nodeMainClass) {
+    private static final String MAIN_CLASS = "com.nivaro.velocity.cli.VelocityCommand";
+
+    /** Returns the one of this process. Reads the system property {@code velocity.home}, which {@code bin/velocity} and the build's tests set. */
     public static Installation findInstallation() {
         String home = System.getProperty("velocity.home");
         if (home == null) {
             throw new IllegalStateException("the system property velocity.home is not set; use bin/velocity");
         }
-        return new Installation(Path.of(home).toAbsolutePath().normalize(), "com.nivaro.velocity.cli.VelocityCommand");
+        return new Installation(
+                Path.of(home).toAbsolutePath().normalize(), System.getProperty("java.class.path"), MAIN_CLASS);
+    }
+
+    /** Returns the checkout in {@code directory}, after building it unless it is built. */
+    public static Installation buildCheckout(Path directory) {
+        Path home = directory.toAbsolutePath().normalize();
+        Path buildScript = home.resolve("bin/build-jars");
+        if (!Files.isExecutable(buildScript)) {
+            throw new IllegalArgumentException(
+                    "%s is not a checkout of Velocity: it has no bin/build-jars".formatted(home));
+        }
+        String jarDirectory = Programs.runProgram(buildScript.toString(), "cli")
+                .lines()
+                .toList()
+                .getLast();
+        return new Installation(home, jarDirectory + "/*", MAIN_CLASS);
     }
 
     public Path getDefaultSchema() {
@@ -41,6 +59,7 @@ public record Installation(Path homeDirectory, String nodeMainClass) {
                         "-XX:+UseSerialGC",
                         "-XX:TieredStopAtLevel=1",
                         "-Dvelocity.home=" + homeDirectory),
+                classPath,
                 nodeMainClass);
         command.addAll(arguments);
         return command;
@@ -56,7 +75,7 @@ public record Installation(Path homeDirectory, String nodeMainClass) {
                 .filter(option -> !option.isEmpty())
                 .forEach(jvmOptions::add);
         jvmOptions.addAll(new ClockControl(configFile).prepareJvmOptions());
-        List<String> command = Programs.createJavaCommand(jvmOptions, nodeMainClass);
+        List<String> command = Programs.createJavaCommand(jvmOptions, classPath, nodeMainClass);
         command.addAll(List.of("server", "--config", configFile.toString()));
         return command;
     }

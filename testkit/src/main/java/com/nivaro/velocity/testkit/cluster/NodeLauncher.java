@@ -1,6 +1,7 @@
 package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.client.VelocityClientBuilder;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.testkit.os.CpuSet;
 import com.nivaro.velocity.testkit.os.DetachedProcess;
@@ -53,6 +54,11 @@ final class NodeLauncher {
                 client.timeout(INITIALIZATION_ATTEMPT_TIMEOUT).initializeCluster();
                 return;
             } catch (VelocityException failure) {
+                if (failure.getCode() == ErrorCode.INVALID_INPUT
+                        && !installation.equals(Installation.findInstallation())) {
+                    // The nodes of a checkout of release 0.1.0 create their cluster by themselves.
+                    return;
+                }
                 if (!failure.isRetryable() || System.nanoTime() - deadlineNanos > 0) {
                     throw failure;
                 }

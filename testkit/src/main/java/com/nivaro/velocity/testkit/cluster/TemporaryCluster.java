@@ -16,8 +16,14 @@ public final class TemporaryCluster implements AutoCloseable {
 
     /** Names a new directory under {@code parentDirectory}. */
     public TemporaryCluster(Path parentDirectory) {
-        cluster = new LocalCluster(parentDirectory.resolve(
-                "velocity-" + UUID.randomUUID().toString().substring(0, 8)));
+        this(parentDirectory, Installation.findInstallation());
+    }
+
+    public TemporaryCluster(Path parentDirectory, Installation installation) {
+        cluster = new LocalCluster(
+                parentDirectory.resolve(
+                        "velocity-" + UUID.randomUUID().toString().substring(0, 8)),
+                installation);
         Runtime.getRuntime().addShutdownHook(new Thread(cluster::deleteCluster, "delete-cluster"));
     }
 

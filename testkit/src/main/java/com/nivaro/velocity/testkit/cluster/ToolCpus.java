@@ -2,6 +2,7 @@ package com.nivaro.velocity.testkit.cluster;
 
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.testkit.os.CpuSet;
+import java.util.stream.Stream;
 
 /**
  * How the CPUs beside a cluster's nodes are divided. Measurements: {@code journal/load-generator.md}.
@@ -31,5 +32,10 @@ public record ToolCpus(CpuSet delayLine, CpuSet senders, CpuSet otherThreads) {
                 cpus.getSubset(0, delayLineCount),
                 cpus.getSubset(delayLineCount, delayLineCount + senderCount),
                 cpus.getSubset(delayLineCount + senderCount, cpus.getCount()));
+    }
+
+    public CpuSet getGeneratorCpus() {
+        return new CpuSet(Stream.concat(senders.cpus().stream(), otherThreads.cpus().stream())
+                .toList());
     }
 }

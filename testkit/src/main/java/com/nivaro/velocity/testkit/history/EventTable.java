@@ -11,12 +11,17 @@ public final class EventTable extends WriteTable {
     private static final Column MERCHANT = CARD.createNext(Integer.BYTES);
     private static final Column RELATIVE_TIME_MILLIS = MERCHANT.createNext(Integer.BYTES);
     private static final Column FIRST_AS_OF_MILLIS = RELATIVE_TIME_MILLIS.createNext(Long.BYTES);
+    /** Of a guarded append: 0 until it is answered. */
+    private static final Column VERDICT = FIRST_AS_OF_MILLIS.createNext(Byte.BYTES);
+
+    private static final int APPROVED = 1;
+    private static final int DECLINED = 2;
 
     private final long originMillis;
     private final KeyNames names;
 
     EventTable(Arena arena, long originMillis, KeyNames names, ViolationLog violations) {
-        super(arena, FIRST_AS_OF_MILLIS, violations);
+        super(arena, VERDICT, violations);
         this.originMillis = originMillis;
         this.names = names;
     }
@@ -40,6 +45,24 @@ public final class EventTable extends WriteTable {
 
     public long getTimeMillis(int row) {
         return originMillis + table.get(row, RELATIVE_TIME_MILLIS);
+    }
+
+    /** Records the verdict in an answer to a guarded append, which must be that of every earlier answer. */
+    public void recordVerdict(int row, boolean isApproved) {
+        synchronized (getLock(row)) {
+            if (table.get(row, VERDICT) == 0) {
+                table.set(row, VERDICT, isApproved ? APPROVED : DECLINED);
+            } else if (isApproved != isApproved(row)) {
+                violations.add(
+                        ViolationKind.REPLAY_MISMATCH,
+                        () -> "%s had approved=%s and then approved=%s"
+                                .formatted(describeWrite(row), !isApproved, isApproved));
+            }
+        }
+    }
+
+    boolean isApproved(int row) {
+        return table.get(row, VERDICT) == APPROVED;
     }
 
     /** Checks an answer against the event's other answers with {@code exclude_current}. */

@@ -3,6 +3,7 @@ package com.nivaro.velocity.testkit.history;
 import java.lang.foreign.Arena;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -117,6 +118,14 @@ public final class History implements AutoCloseable {
         });
         aggregateCheckers.forEach(checker -> checker.checkAnswers(violations));
         new RefundChecker(refunds, violations).checkRefunds();
+    }
+
+    /** Checks the verdicts of the cards whose events are all recorded, each with {@link EventTable#recordVerdict}. */
+    public void checkApprovals(IntPredicate isVerifiedCard, long dailyLimit) {
+        int[] rows = events.streamRows()
+                .filter(row -> isVerifiedCard.test(events.getCard(row)))
+                .toArray();
+        Rows.forEachGroup(rows, events::getCard, new ApprovalChecker(events, dailyLimit, violations)::checkCard);
     }
 
     private int[][] splitAcknowledgedRows(WriteTable writes) {

@@ -28,7 +28,7 @@ final class AggregateRead extends Request<ReadResult> {
 
     /** Makes this read accept an answer that names missing sources, and returns it. */
     AggregateRead allowPartialAnswer() {
-        allowsPartial = true;
+        allowsPartial = !context.workload().clusterIsFirstRelease();
         return this;
     }
 

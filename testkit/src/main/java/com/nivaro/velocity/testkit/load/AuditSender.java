@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
 
 /** Sends the requests of an audit, and retries each until it has a definite result. */
 final class AuditSender {
-    private static final int MAX_IN_FLIGHT = 1024;
+    private static final int MAX_IN_FLIGHT = 4096;
     private static final Executor RETRY_EXECUTOR = CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS);
 
     private final RunContext context;

@@ -12,6 +12,8 @@ import com.nivaro.velocity.testkit.history.EventTable;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import com.nivaro.velocity.testkit.workload.Transaction;
+import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -84,24 +86,37 @@ final class Authorization extends Request<AppendResult> {
 
     @Override
     CompletableFuture<AppendResult> sendAttempt(VelocityClient client) {
-        return sendWithAmount(client, transaction.amount());
+        return sendWithAmount(client, transaction.amount(), getOptions());
+    }
+
+    @Override
+    CompletableFuture<AppendResult> sendMeasuredAttempt(VelocityClient client) {
+        Duration timeout = context.workload().attemptTimeout();
+        return sendWithAmount(
+                client,
+                transaction.amount(),
+                timeout.isZero() ? getOptions() : getOptions().withTimeout(timeout));
+    }
+
+    private AppendOptions getOptions() {
+        return excludesCurrent ? EXCLUDE_CURRENT : AppendOptions.DEFAULTS;
     }
 
     CompletableFuture<AppendResult> sendWithOtherAmount(VelocityClient client) {
-        return sendWithAmount(client, transaction.amount() + 1L);
+        return sendWithAmount(client, transaction.amount() + 1L, getOptions());
     }
 
-    private CompletableFuture<AppendResult> sendWithAmount(VelocityClient client, long amount) {
+    private CompletableFuture<AppendResult> sendWithAmount(VelocityClient client, long amount, AppendOptions options) {
         KeySpace keys = context.keys();
         Event event = Event.withId(keys.getEventId(transaction.index()))
                 .withTime(timeMillis)
                 .with(PaymentsSchema.CARD, keys.getCardNumber(transaction.card()))
                 .with(PaymentsSchema.MERCHANT, keys.getMerchantId(transaction.merchant()))
                 .with(PaymentsSchema.AMOUNT, amount);
+        event = context.transactions().getExtraFields().addFields(event, transaction);
+        String decision = context.workload().guardDecision();
         return client.appendAsync(
-                PaymentsSchema.STREAM,
-                context.transactions().getExtraFields().addFields(event, transaction),
-                excludesCurrent ? EXCLUDE_CURRENT : AppendOptions.DEFAULTS);
+                PaymentsSchema.STREAM, decision.isEmpty() ? event : event.withDecision(decision), options);
     }
 
     @Override
@@ -109,7 +124,7 @@ final class Authorization extends Request<AppendResult> {
         if (row != KeySpace.NO_ROW) {
             recordVerifiedAnswer(result, sentNanos, receivedNanos);
         }
-        if (charges != null) {
+        if (charges != null && !result.isDeclined()) {
             charges.addCharge(transaction, result);
         }
     }
@@ -117,6 +132,14 @@ final class Authorization extends Request<AppendResult> {
     private void recordVerifiedAnswer(AppendResult result, long sentNanos, long receivedNanos) {
         Position eventPosition = getEventPosition(result);
         context.history().getEvents().recordAcknowledgement(row, eventPosition, result.isDuplicate(), receivedNanos);
+        if (!context.workload().guardDecision().isEmpty()) {
+            context.history()
+                    .getEvents()
+                    .recordVerdict(
+                            row,
+                            Objects.requireNonNull(result.decision(), "the guarded append has no decision")
+                                    .approved());
+        }
         if (!excludesCurrent) {
             addCardAnswer(result, sentNanos, receivedNanos, eventPosition, result.position());
             return;

@@ -30,7 +30,14 @@ public final class CutAudit implements AutoCloseable {
         this.clients = clients;
         History copy = source.history().createEmptyCopy();
         context = new RunContext(
-                source.workload(), source.clock(), source.transactions(), source.keys(), copy, new LatestAnswers());
+                source.workload(),
+                source.clock(),
+                source.transactions(),
+                source.keys(),
+                copy,
+                new LatestAnswers(),
+                source.retention(),
+                source.hotCharge());
         sender = new AuditSender(context, clients);
         long cutNanos = TimeUnit.MILLISECONDS.toNanos(
                 cut.keptBeforeMillis() - source.clock().originMillis());
@@ -75,7 +82,8 @@ public final class CutAudit implements AutoCloseable {
     public void checkStateAfterRepetition() throws InterruptedException {
         sender.sendAll(context.history().getRefunds().streamRows(), OutcomeLookup::new);
         appendLostUnverifiedCharges();
-        new FinalAudit(context, clients).runAudit();
+        new OutcomeResolver(context, sender).resolveRemainingRows();
+        new FinalAudit(context, clients, sender).runAudit();
         context.history().check();
         requireNoViolation();
     }

@@ -2,36 +2,27 @@ package com.nivaro.velocity.testkit.load;
 
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.ReadResult;
-import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.testkit.report.GapTracker;
 import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.report.ZoneMetrics;
 import com.nivaro.velocity.testkit.workload.RunClock;
+import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends requests and measures each from its intended send time. Thread-safe. */
-record Dispatcher(RunClock clock, ClientPool clients, List<ZoneMetrics> metricsBySender, GapTracker gaps) {
+record Dispatcher(
+        Workload workload, RunClock clock, ClientPool clients, List<ZoneMetrics> metricsBySender, GapTracker gaps) {
     /** Sends through the client that {@link ClientPool#getClient} returns for {@code clientIndex}. */
     <R> void sendRequest(Request<R> request, Series series, int clientIndex, long intendedNanos, long sentNanos) {
         ZoneMetrics metrics = metricsBySender.get(clients.getSenderIndex(clientIndex));
         metrics.recordSend(series, intendedNanos, sentNanos);
-        // Unlike whenComplete, handle does not wrap each failure in an exception with a stack trace.
-        request.sendAttempt(clients.getClient(clientIndex)).handle((answer, failure) -> {
-            long receivedNanos = clock.getNanos();
-            ErrorCode code = request.recordResult(answer, failure, sentNanos, receivedNanos);
-            if (code == null) {
-                recordDetails(answer, series, metrics, intendedNanos, receivedNanos);
-                metrics.recordAnswer(series, intendedNanos, receivedNanos);
-            } else {
-                metrics.recordError(series, code, intendedNanos, receivedNanos);
-            }
-            return null;
-        });
+        new MeasuredRequest<>(this, request, series, clients.getClient(clientIndex), metrics, intendedNanos)
+                .sendAttempt(sentNanos);
     }
 
-    private void recordDetails(
+    void recordDetails(
             @Nullable Object answer, Series series, ZoneMetrics metrics, long intendedNanos, long receivedNanos) {
         if (answer instanceof AppendResult result) {
             gaps.recordAcknowledgement(result.position().partition(), receivedNanos);

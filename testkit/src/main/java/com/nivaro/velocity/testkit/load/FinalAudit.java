@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** Completes the history after the traffic has ended: resolves unknown outcomes, then reads the final state. */
+/** Completes the history with the final state, once the traffic has ended and its outcomes are resolved. */
 final class FinalAudit {
     private static final int PROBE_SAMPLE_SIZE = 500;
     private static final int STORED_EVENT_SAMPLE_SIZE = 50_000;
@@ -20,22 +20,19 @@ final class FinalAudit {
     private final RefundTable refunds;
     private final AuditSender sender;
 
-    FinalAudit(RunContext context, ClientPool clients) {
+    FinalAudit(RunContext context, ClientPool clients, AuditSender sender) {
         this.context = context;
         this.clients = clients;
-        this.sender = new AuditSender(context, clients);
+        this.sender = sender;
         this.events = context.history().getEvents();
         this.refunds = context.history().getRefunds();
     }
 
     void runAudit() throws InterruptedException {
-        sender.sendAll(
-                events.streamRows().filter(events::isUnresolved), row -> Authorization.createRetry(context, row));
-        sender.sendAll(refunds.streamRows().filter(refunds::isUnresolved), row -> new Refund(context, row));
         probeIdentities();
         probeRefusals();
-        readAggregates();
         readStoredEvents();
+        readAggregates();
         FeedReader feedReader = new FeedReader(context, (outcome, row) -> refunds.recordFeedEntry(row, outcome));
         if (refunds.getRowCount() > 0 && feedReader.readFeed(sender)) {
             refunds.recordFeedEnd();
@@ -44,12 +41,14 @@ final class FinalAudit {
 
     /** Checks that identities are still known, after whatever restarts and checkpoints the run has seen. */
     private void probeIdentities() throws InterruptedException {
-        int[] eventRows =
-                sampleRows(events, events::isAcknowledged, PROBE_SAMPLE_SIZE).toArray();
+        int[] eventRows = sampleRows(events, selectRetained(events).and(events::isAcknowledged), PROBE_SAMPLE_SIZE)
+                .toArray();
         sender.sendAll(IntStream.of(eventRows), row -> Authorization.createRetry(context, row));
-        sender.sendAll(
-                IntStream.of(eventRows),
-                row -> Authorization.createRetry(context, row).toggleExcludeCurrent());
+        if (!context.workload().clusterIsFirstRelease()) {
+            sender.sendAll(
+                    IntStream.of(eventRows),
+                    row -> Authorization.createRetry(context, row).toggleExcludeCurrent());
+        }
         sender.sendAll(IntStream.of(eventRows), row -> {
             Authorization original = Authorization.createRetry(context, row);
             return new ConflictProbe<>(original, original::sendWithOtherAmount);
@@ -96,14 +95,22 @@ final class FinalAudit {
     private void readStoredEvents() throws InterruptedException {
         sender.sendAll(
                 IntStream.concat(
-                        sampleRows(events, events::isAcknowledged, STORED_EVENT_SAMPLE_SIZE),
+                        sampleRows(
+                                events, selectRetained(events).and(events::isAcknowledged), STORED_EVENT_SAMPLE_SIZE),
                         sampleRows(events, events::isRefused, STORED_EVENT_SAMPLE_SIZE)),
                 row -> new StoredEventRead(
                         context, events.getEventIndex(row), stored -> events.checkStoredEvent(row, stored)));
         sender.sendAll(
-                refunds.streamChargeRows(),
+                refunds.streamChargeRows().filter(selectRetained(refunds)),
                 row -> new StoredEventRead(
                         context, refunds.getEventIndex(row), stored -> refunds.recordStoredCharge(row, stored)));
+    }
+
+    /** Selects the rows whose event, or charge, is not about to expire. */
+    private IntPredicate selectRetained(WriteTable writes) {
+        long horizonMillis = context.clock().toWallMillis(context.clock().getNanos())
+                + context.workload().getRetentionMargin().toMillis();
+        return row -> context.retention().isRetained(writes.getEventIndex(row), horizonMillis);
     }
 
     /** Returns at most {@code sampleSize} of the matching rows, evenly spaced over the run. */

@@ -6,6 +6,7 @@ import com.nivaro.velocity.testkit.os.CpuSet;
 import java.io.PrintStream;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     on ordinary threads
  * @param progress receives one line per second
  * @param senderCpus each sender thread is pinned to one of them, together with its clients' I/O threads
+ * @param progressSuffix is called at the end of each second, with its number, and returns the end of its line
  */
 public record LoadOptions(
         String servers,
@@ -25,17 +27,22 @@ public record LoadOptions(
         @Nullable Credential credential,
         Map<String, ThreadFactory> threadFactoryByZone,
         PrintStream progress,
-        CpuSet senderCpus) {
+        CpuSet senderCpus,
+        IntFunction<String> progressSuffix) {
     public LoadOptions(
             String servers,
             @Nullable ClientTls tls,
             @Nullable Credential credential,
             Map<String, ThreadFactory> threadFactoryByZone,
             PrintStream progress) {
-        this(servers, tls, credential, threadFactoryByZone, progress, CpuSet.UNPINNED);
+        this(servers, tls, credential, threadFactoryByZone, progress, CpuSet.UNPINNED, _ -> "");
     }
 
     public LoadOptions withSenderCpus(CpuSet cpus) {
-        return new LoadOptions(servers, tls, credential, threadFactoryByZone, progress, cpus);
+        return new LoadOptions(servers, tls, credential, threadFactoryByZone, progress, cpus, progressSuffix);
+    }
+
+    public LoadOptions withProgressSuffix(IntFunction<String> suffix) {
+        return new LoadOptions(servers, tls, credential, threadFactoryByZone, progress, senderCpus, suffix);
     }
 }

@@ -20,6 +20,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** One run of a workload against a cluster: traffic, then verification. Its methods are for one calling thread. */
@@ -31,6 +32,8 @@ public final class LoadRun implements AutoCloseable {
     private final RunContext context;
     private final Dispatcher dispatcher;
     private final ProgressMonitor monitor;
+    private final AuditSender auditSender;
+    private final OutcomeResolver resolver;
     private final List<Thread> threads = new ArrayList<>();
     private final List<Future<?>> tasks = new ArrayList<>();
     private final List<Thread> senderThreads = new ArrayList<>();
@@ -56,11 +59,15 @@ public final class LoadRun implements AutoCloseable {
                 new TransactionSource(workload),
                 keys,
                 new History(historyOptions, keys),
-                new LatestAnswers());
+                new LatestAnswers(),
+                new Retention(workload, clock, clients.getSenderCount()),
+                new HotCharge());
         GapTracker gaps = new GapTracker(
                 clients.getPartitionCount(), workload.getMeasurementStartNanos(), workload.getEndNanos());
-        dispatcher = new Dispatcher(clock, clients, metricsBySender, gaps);
-        monitor = new ProgressMonitor(workload, clock, metricsBySender, options.progress());
+        dispatcher = new Dispatcher(workload, clock, clients, metricsBySender, gaps);
+        monitor = new ProgressMonitor(workload, clock, metricsBySender, options.progress(), options.progressSuffix());
+        auditSender = new AuditSender(context, clients);
+        resolver = new OutcomeResolver(context, auditSender);
     }
 
     /** Connects the clients and starts the ramp-up. */
@@ -99,8 +106,15 @@ public final class LoadRun implements AutoCloseable {
         }
         senderThreads.addAll(threads);
         List<Future<?>> senders = List.copyOf(tasks);
+        BooleanSupplier isSendingDone = () -> senders.stream().allMatch(Future::isDone);
+        if (workload.retention().isPositive()) {
+            startThread(Thread::new, "load-resolver", new FutureTask<>(() -> {
+                resolver.resolveDuringTraffic(isSendingDone);
+                return true;
+            }));
+        }
         startThread(Thread::new, "load-progress", new FutureTask<>(() -> {
-            monitor.monitorTraffic(() -> senders.stream().allMatch(Future::isDone), context.history()::reserveRows);
+            monitor.monitorTraffic(isSendingDone, context.history()::reserveRows);
             return true;
         }));
     }
@@ -154,20 +168,25 @@ public final class LoadRun implements AutoCloseable {
         }
     }
 
+    /** Returns the authorizations of each second, once {@link #awaitTrafficEnd} has returned. */
+    public List<LoadReport.Second> getTimeSeries() {
+        return monitor.getTimeSeries();
+    }
+
     /** Waits for the end of the traffic, and verifies it. The cluster must serve within {@code audit_timeout}. */
     public LoadReport awaitReport() throws InterruptedException {
         awaitTrafficEnd();
         History history = context.history();
-        long unknownOutcomeCount = Stream.of(history.getEvents(), history.getRefunds())
-                .mapToLong(writes ->
-                        writes.streamRows().filter(writes::isUnresolved).count())
-                .sum();
-        options.progress()
-                .println("Resolving %s unknown outcomes and reading the final state".formatted(unknownOutcomeCount));
-        new FinalAudit(context, dispatcher.clients()).runAudit();
+        options.progress().println("Resolving unknown outcomes and reading the final state");
+        resolver.resolveRemainingRows();
+        new FinalAudit(context, dispatcher.clients(), auditSender).runAudit();
         options.progress().println("Checking the history");
         history.check();
-        return new ReportBuilder(context, dispatcher).buildReport(monitor.getTimeSeries(), unknownOutcomeCount);
+        if (!context.workload().guardDecision().isEmpty()) {
+            history.checkApprovals(
+                    context.keys()::isVerifiedCard, context.workload().dailyLimit());
+        }
+        return new ReportBuilder(context, dispatcher).buildReport(monitor.getTimeSeries(), resolver.getRetriedCount());
     }
 
     /** Throws {@link IllegalStateException} if the run has found a violation. */

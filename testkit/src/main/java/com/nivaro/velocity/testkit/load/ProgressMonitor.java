@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntFunction;
 import org.HdrHistogram.Histogram;
 
 /** Collects the histograms every second, prints a line of progress and builds the time series. */
@@ -27,16 +28,23 @@ public final class ProgressMonitor {
     private final RunClock clock;
     private final List<ZoneMetrics> zones;
     private final PrintStream out;
+    private final IntFunction<String> lineSuffix;
     private final Histogram authorizations = SeriesRecorder.createHistogram();
     private final Histogram earlierAuthorizations = SeriesRecorder.createHistogram();
     private final List<Second> seconds = new ArrayList<>();
     private long previousErrorCount;
 
-    public ProgressMonitor(Workload workload, RunClock clock, List<ZoneMetrics> zones, PrintStream out) {
+    public ProgressMonitor(
+            Workload workload,
+            RunClock clock,
+            List<ZoneMetrics> zones,
+            PrintStream out,
+            IntFunction<String> lineSuffix) {
         this.workload = workload;
         this.clock = clock;
         this.zones = zones;
         this.out = out;
+        this.lineSuffix = lineSuffix;
     }
 
     /**
@@ -111,12 +119,13 @@ public final class ProgressMonitor {
         // One write, so that lines of other threads do not end up inside this one.
         out.println(String.format(
                 Locale.ROOT,
-                "%7s %,10d/s  p50 %7.2f ms  p99.9 %7.2f ms  max %7.2f ms  errors %,d",
+                "%7s %,10d/s  p50 %7.2f ms  p99.9 %7.2f ms  max %7.2f ms  errors %,d%s",
                 entry.second() < 0 ? "warm-up" : (entry.second() + 1) + " s",
                 entry.count(),
                 entry.p50Ms(),
                 entry.p999Ms(),
                 entry.maxMs(),
-                entry.errorCount()));
+                entry.errorCount(),
+                lineSuffix.apply(entry.second())));
     }
 }

@@ -18,6 +18,11 @@ abstract class Request<R> {
 
     abstract CompletableFuture<R> sendAttempt(VelocityClient client);
 
+    /** Sends a call of the traffic, as opposed to one of an audit. */
+    CompletableFuture<R> sendMeasuredAttempt(VelocityClient client) {
+        return sendAttempt(client);
+    }
+
     abstract void recordAnswer(R answer, long sentNanos, long receivedNanos);
 
     abstract String describeRequest();

@@ -13,4 +13,6 @@ record RunContext(
         TransactionSource transactions,
         KeySpace keys,
         History history,
-        LatestAnswers latestAnswers) {}
+        LatestAnswers latestAnswers,
+        Retention retention,
+        HotCharge hotCharge) {}

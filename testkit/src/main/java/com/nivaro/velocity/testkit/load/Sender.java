@@ -6,8 +6,10 @@ import com.nivaro.velocity.testkit.report.Series;
 import com.nivaro.velocity.testkit.workload.ArrivalProcess;
 import com.nivaro.velocity.testkit.workload.Transaction;
 import com.nivaro.velocity.testkit.workload.Workload;
+import com.nivaro.velocity.testkit.workload.ZoneWeights;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** One thread's part of the traffic: a Poisson process that never waits for an answer. Ends early if interrupted. */
@@ -27,10 +29,16 @@ final class Sender implements Runnable {
     private final int zoneCount;
     private final int clientCount;
     private final double requestsPerAuthorization;
+    private final ZoneWeights zoneWeights;
     private final SplittableRandom random;
     private final ArrivalProcess arrivals;
     private long transactionCount;
+    private int nextSecond;
+    /** The one of this sender's clients whose turn it is. */
+    private int ownClientIndex;
+    /** The client of the current request. */
     private int clientIndex;
+
     private long clientSwitchNanos;
 
     Sender(
@@ -48,7 +56,8 @@ final class Sender implements Runnable {
         senderCount = chargesBySender.size();
         zoneCount = dispatcher.clients().getZones().size();
         clientCount = dispatcher.clients().getClientCount();
-        clientIndex = senderIndex;
+        ownClientIndex = senderIndex;
+        zoneWeights = workload.parseZoneWeights();
         arrivals = new ArrivalProcess(workload, context.clock(), random);
         requestsPerAuthorization = 1 + workload.cardReadRatio() + workload.merchantReadRatio() + workload.refundRatio();
     }
@@ -60,8 +69,14 @@ final class Sender implements Runnable {
 
     private void sendArrival(long dueNanos, long nowNanos) {
         if (nowNanos >= clientSwitchNanos) {
-            clientIndex = clientIndex + senderCount < clientCount ? clientIndex + senderCount : senderIndex;
+            ownClientIndex = ownClientIndex + senderCount < clientCount ? ownClientIndex + senderCount : senderIndex;
             clientSwitchNanos = nowNanos + ArrivalProcess.MIN_PARK_NANOS;
+        }
+        clientIndex = zoneWeights.isEven()
+                ? ownClientIndex
+                : ownClientIndex - ownClientIndex % zoneCount + zoneWeights.findZone(random.nextDouble(), zoneCount);
+        while (dueNanos >= TimeUnit.SECONDS.toNanos(nextSecond)) {
+            context.retention().recordSecond(senderIndex, nextSecond++, transactionCount);
         }
         double choice = random.nextDouble() * requestsPerAuthorization - 1;
         if (choice < 0) {
@@ -124,26 +139,47 @@ final class Sender implements Runnable {
     }
 
     private void sendRefunds(long dueNanos) {
-        long firstSequence = random.nextDouble() < workload.oldRefundShare()
-                ? 0
-                : Math.max(0, transactionCount - getRecentTransactionCount());
-        for (int pickCount = 0; pickCount < MAX_CHARGE_PICK_COUNT; pickCount++) {
-            long sequence = random.nextLong(firstSequence, transactionCount + 1);
-            if (chargesBySender.get(senderIndex).isAcknowledged(sequence)) {
-                Transaction charge = createTransaction(sequence);
-                int refundCount = random.nextDouble() < workload.racingRefundShare() ? Math.max(2, zoneCount) : 1;
-                for (int index = 0; index < refundCount; index++) {
-                    sendRefund(charge, clientIndex + index, dueNanos);
-                }
-                return;
-            }
+        boolean isHot = workload.hotRefundShare() > 0 && random.nextDouble() < workload.hotRefundShare();
+        Transaction charge =
+                pickCharge(/* mayBeOld= */ !isHot && random.nextDouble() < workload.oldRefundShare(), dueNanos);
+        if (charge == null) {
+            return;
+        }
+        if (isHot) {
+            sendHotRefund(context.hotCharge().selectCharge(charge, dueNanos), dueNanos);
+            return;
+        }
+        int refundCount = random.nextDouble() < workload.racingRefundShare() ? Math.max(2, zoneCount) : 1;
+        for (int index = 0; index < refundCount; index++) {
+            int amount = random.nextDouble() < workload.partialRefundShare()
+                    ? 1 + random.nextInt(charge.amount())
+                    : charge.amount();
+            sendRefund(charge, amount, clientIndex + index, dueNanos);
         }
     }
 
-    private void sendRefund(Transaction charge, int refundClientIndex, long dueNanos) {
-        int amount = random.nextDouble() < workload.partialRefundShare()
-                ? 1 + random.nextInt(charge.amount())
-                : charge.amount();
+    /** Returns an acknowledged and retained charge, or null if the picks have found none. */
+    private @Nullable Transaction pickCharge(boolean mayBeOld, long dueNanos) {
+        long firstSequence = Math.max(
+                mayBeOld ? 0 : transactionCount - getRecentTransactionCount(),
+                context.retention().findFirstRefundableSequence(senderIndex, dueNanos));
+        for (int pickCount = 0; pickCount < MAX_CHARGE_PICK_COUNT && firstSequence <= transactionCount; pickCount++) {
+            long sequence = random.nextLong(firstSequence, transactionCount + 1);
+            if (chargesBySender.get(senderIndex).isAcknowledged(sequence)) {
+                return createTransaction(sequence);
+            }
+        }
+        return null;
+    }
+
+    /** The amounts use the charge up after about half of its second, so that approvals and declines both race. */
+    private void sendHotRefund(Transaction charge, long dueNanos) {
+        double refundsPerSecond = workload.rate() * workload.refundRatio() * workload.hotRefundShare();
+        int maxAmount = Math.clamp((long) (4.0 * charge.amount() / refundsPerSecond), 1, charge.amount());
+        sendRefund(charge, 1 + random.nextInt(maxAmount), clientIndex, dueNanos);
+    }
+
+    private void sendRefund(Transaction charge, int amount, int refundClientIndex, long dueNanos) {
         long nowNanos = context.clock().getNanos();
         int row = context.history().getRefunds().addRefund(charge.index(), charge.amount(), amount, nowNanos);
         Refund refund = new Refund(context, row);

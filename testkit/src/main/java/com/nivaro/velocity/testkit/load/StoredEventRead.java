@@ -9,9 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A default-mode read of one stored event. */
+/** A default-mode read of one stored event. Its absence is not recorded if it may have expired. */
 final class StoredEventRead extends Request<EventResult> {
     private final String cardNumber;
+    private final long eventIndex;
     private final String eventId;
     private final Consumer<@Nullable StoredEvent> recorder;
 
@@ -21,6 +22,7 @@ final class StoredEventRead extends Request<EventResult> {
                 .getCardNumber(
                         context.transactions().createTransaction(eventIndex).card());
         this.eventId = context.keys().getEventId(eventIndex);
+        this.eventIndex = eventIndex;
         this.recorder = recorder;
     }
 
@@ -31,7 +33,9 @@ final class StoredEventRead extends Request<EventResult> {
 
     @Override
     void recordAnswer(EventResult result, long sentNanos, long receivedNanos) {
-        recorder.accept(PaymentsSchema.toStoredEvent(result));
+        if (result.event() != null || context.retention().isRetained(eventIndex, result.asOf())) {
+            recorder.accept(PaymentsSchema.toStoredEvent(result));
+        }
     }
 
     @Override

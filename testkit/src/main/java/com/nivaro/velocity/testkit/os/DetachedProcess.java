@@ -108,8 +108,18 @@ public record DetachedProcess(long pid, String identifyingText) {
         return kibibytes.isEmpty() ? 0 : Long.parseLong(kibibytes) * 1024;
     }
 
+    /** Returns how many bytes the process has sent to storage, or 0 if it is gone. */
+    public long getWrittenBytes() {
+        String byteCount = readField("io", "write_bytes");
+        return byteCount.isEmpty() ? 0 : Long.parseLong(byteCount);
+    }
+
     String readStatusField(String name) {
-        return readProcFile("status")
+        return readField("status", name);
+    }
+
+    private String readField(String fileName, String name) {
+        return readProcFile(fileName)
                 .lines()
                 .filter(line -> line.startsWith(name + ":"))
                 .map(line -> line.substring(name.length() + 1).strip())

@@ -44,10 +44,14 @@ public final class Programs {
 
     /** Returns the command that runs {@code mainClass} on this JVM's runtime and class path. */
     public static List<String> createJavaCommand(List<String> jvmOptions, String mainClass) {
+        return createJavaCommand(jvmOptions, System.getProperty("java.class.path"), mainClass);
+    }
+
+    public static List<String> createJavaCommand(List<String> jvmOptions, String classPath, String mainClass) {
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.addAll(jvmOptions);
-        command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass));
+        command.addAll(List.of("-cp", classPath, mainClass));
         return command;
     }
 

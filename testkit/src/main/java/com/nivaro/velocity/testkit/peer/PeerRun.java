@@ -5,6 +5,7 @@ import com.nivaro.velocity.testkit.load.LoadRun;
 import com.nivaro.velocity.testkit.load.ProgressMonitor;
 import com.nivaro.velocity.testkit.load.ReportBuilder;
 import com.nivaro.velocity.testkit.os.CpuSet;
+import com.nivaro.velocity.testkit.os.Scheduling;
 import com.nivaro.velocity.testkit.peer.PeerClient.Charge;
 import com.nivaro.velocity.testkit.peer.PeerClient.Totals;
 import com.nivaro.velocity.testkit.report.LoadReport.Latency;
@@ -143,7 +144,8 @@ public final class PeerRun {
 
     private void monitorTraffic(CompletableFuture<Void> sending) {
         try {
-            new ProgressMonitor(workload, clock, metricsBySender, progress).monitorTraffic(sending::isDone, () -> {});
+            new ProgressMonitor(workload, clock, metricsBySender, progress, _ -> "")
+                    .monitorTraffic(sending::isDone, () -> {});
         } catch (InterruptedException exception) {
             throw new IllegalStateException("the progress monitor was interrupted", exception);
         }
@@ -209,6 +211,9 @@ public final class PeerRun {
 
         @Override
         public void run() {
+            if (senderCpus.getCount() > 0) {
+                Scheduling.shortenTimeSlice();
+            }
             arrivals.generateArrivals(workload.rate() / senderCount, this::sendArrival);
         }
 

@@ -5,10 +5,13 @@ import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.concurrent.locks.LockSupport;
 
-/** The timing of one sender: Poisson arrivals with a ramp-up, retries and event times. Confined to one thread. */
+/** The timing of one sender: Poisson arrivals of batches, with ramps, retries and event times. Confined to one thread. */
 public final class ArrivalProcess {
     /** Requests that fall due during one park are sent together, which costs fewer system calls. */
     public static final long MIN_PARK_NANOS = 100_000;
+
+    /** A wake-up costs about 15 microseconds, which a sender with a high rate cannot spare as often. */
+    private static final long MAX_BUSY_PARK_NANOS = 300_000;
 
     /** High enough to trigger the JIT's optimizing compiler within a second, and low enough to leave it the CPU. */
     private static final double MAX_INITIAL_RATE = 15_000;
@@ -27,6 +30,8 @@ public final class ArrivalProcess {
     private final SplittableRandom random;
     private final PriorityQueue<Retry> retries = new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
 
+    private long minParkNanos = MIN_PARK_NANOS;
+
     public ArrivalProcess(Workload workload, RunClock clock, SplittableRandom random) {
         this.workload = workload;
         this.clock = clock;
@@ -36,7 +41,9 @@ public final class ArrivalProcess {
     /** Runs {@code action} at {@code rate} per second until the workload ends or the thread is interrupted. */
     public void generateArrivals(double rate, SendAction action) {
 
-        double meanIntervalNanos = 1e9 / rate;
+        minParkNanos = Math.clamp((long) rate, MIN_PARK_NANOS, MAX_BUSY_PARK_NANOS);
+        double batchRate = rate / workload.batchSize();
+        double meanIntervalNanos = 1e9 / batchRate;
         double rampUpNanos = (double) workload.rampUp().toNanos();
         long endNanos = workload.getEndNanos();
         long abandonNanos = endNanos + workload.timeout().toNanos();
@@ -49,13 +56,27 @@ public final class ArrivalProcess {
         while ((arrivalNanos += random.nextExponential() * meanIntervalNanos) < (double) endNanos) {
             // In this order, a run without a surge takes no new branch when its measurement starts.
             boolean isSurge = hasSurge && arrivalNanos >= surgeStartNanos && arrivalNanos < surgeEndNanos;
-            meanIntervalNanos = 1e9 / (isSurge ? rate * workload.surgeFactor() : rate);
+            meanIntervalNanos = 1e9 / (isSurge ? batchRate * workload.surgeFactor() : batchRate);
             double progress = (arrivalNanos + 1) / (rampUpNanos + 1);
-            if (random.nextDouble() < initialRateShare + progress * progress * progress * progress
-                    && !sendArrival((long) arrivalNanos, abandonNanos, action)) {
-                return;
+            double rateShare = Math.min(1, initialRateShare + progress * progress * progress * progress);
+            int requestCount =
+                    random.nextDouble() < rateShare * getRampShare(workload, arrivalNanos) ? workload.batchSize() : 0;
+            for (int index = 0; index < requestCount; index++) {
+                if (!sendArrival((long) arrivalNanos, abandonNanos, action)) {
+                    return;
+                }
             }
         }
+    }
+
+    /** Returns the share of the rate that {@code ramp_depth} leaves at {@code nanos}. */
+    static double getRampShare(Workload workload, double nanos) {
+        if (workload.rampDepth() == 0) {
+            return 1;
+        }
+        double periods = (nanos - (double) workload.getMeasurementStartNanos())
+                / (double) workload.rampPeriod().toNanos();
+        return 1 - workload.rampDepth() * Math.abs(2 * (periods - Math.floor(periods)) - 1);
     }
 
     /** Runs {@code action} up to {@code max_retry_delay} after {@code dueNanos}. */
@@ -92,7 +113,7 @@ public final class ArrivalProcess {
     private long parkUntil(long dueNanos) {
         long nowNanos = clock.getNanos();
         while (nowNanos < dueNanos && !Thread.currentThread().isInterrupted()) {
-            LockSupport.parkNanos(Math.max(dueNanos - nowNanos, MIN_PARK_NANOS));
+            LockSupport.parkNanos(Math.max(dueNanos - nowNanos, minParkNanos));
             nowNanos = clock.getNanos();
         }
         return nowNanos;

@@ -1,11 +1,12 @@
 package com.nivaro.velocity.testkit.workload;
 
 import com.nivaro.velocity.testkit.history.KeyNames;
+import java.util.HexFormat;
 import java.util.SplittableRandom;
 import java.util.UUID;
 
 /**
- * The strings of one run. Ids and the names of verified keys depend on a nonce, so the run knows every event of a
+ * The strings of one run. Ids and the names of new cards and verified keys depend on a nonce, so the run knows every event of a
  * verified key, whatever the cluster held before. All other keys are the same in every run. Thread-safe.
  */
 public final class KeySpace implements KeyNames {
@@ -18,7 +19,9 @@ public final class KeySpace implements KeyNames {
     private static final long NUMBER_MULTIPLIER = 2_654_435_761L;
 
     private static final int SHARED_LEADING_DIGIT = 4;
-    private static final int VERIFIED_LEADING_DIGIT = 5;
+    private static final int RUN_LEADING_DIGIT = 5;
+    /** Sequential ids have 18 digits, of which the first 7 differ between runs. */
+    private static final long SEQUENTIAL_ID_RANGE = 100_000_000_000L;
 
     private final Workload workload;
     private final long originMillis;
@@ -45,7 +48,7 @@ public final class KeySpace implements KeyNames {
     }
 
     public boolean isBurstCard(int card) {
-        return card >= workload.cardCount();
+        return card >= workload.cardCount() && card - workload.cardCount() < TransactionSource.BURST_CARD_RANGE;
     }
 
     public boolean isVerifiedCard(int card) {
@@ -53,7 +56,7 @@ public final class KeySpace implements KeyNames {
     }
 
     public boolean isVerifiedMerchant(int merchant) {
-        return merchant % samplingStride == 0;
+        return merchant % samplingStride == 0 || merchant < workload.hotMerchantCount();
     }
 
     @Override
@@ -62,7 +65,7 @@ public final class KeySpace implements KeyNames {
     }
 
     public long getBinaryCardNumber(int card) {
-        return scrambleKey(card, isVerifiedCard(card), cardNonce);
+        return scrambleKey(card, card >= workload.cardCount() || isVerifiedCard(card), cardNonce);
     }
 
     @Override
@@ -74,21 +77,31 @@ public final class KeySpace implements KeyNames {
         return scrambleKey(merchant, isVerifiedMerchant(merchant), merchantNonce);
     }
 
-    private static long scrambleKey(int key, boolean isVerified, long nonce) {
-        long leadingDigit = isVerified ? VERIFIED_LEADING_DIGIT : SHARED_LEADING_DIGIT;
-        return leadingDigit * NUMBER_RANGE + (key * NUMBER_MULTIPLIER + (isVerified ? nonce : 0)) % NUMBER_RANGE;
+    private static long scrambleKey(int key, boolean isOfRun, long nonce) {
+        long leadingDigit = isOfRun ? RUN_LEADING_DIGIT : SHARED_LEADING_DIGIT;
+        return leadingDigit * NUMBER_RANGE + (key * NUMBER_MULTIPLIER + (isOfRun ? nonce : 0)) % NUMBER_RANGE;
     }
 
     @Override
     public String getEventId(long eventIndex) {
-        return getBinaryEventId(eventIndex).toString();
+        return switch (workload.idFormat()) {
+            case UUID -> getBinaryEventId(eventIndex).toString();
+            case LONG -> {
+                byte[] bytes = new byte[32];
+                new SplittableRandom(eventNonce + eventIndex).nextBytes(bytes);
+                yield HexFormat.of().formatHex(bytes);
+            }
+            case SEQUENTIAL ->
+                Long.toString((1_000_000L + Math.floorMod(eventNonce, 9_000_000)) * SEQUENTIAL_ID_RANGE + eventIndex);
+        };
     }
 
+    /** Returns the id that the event has with {@link IdFormat#UUID}. */
     public UUID getBinaryEventId(long eventIndex) {
         SplittableRandom random = new SplittableRandom(eventNonce + eventIndex);
         long highBits = random.nextLong();
         if (workload.timeOrderedIds()) {
-            long nominalMillis = originMillis + (long) (eventIndex * 1000.0 / workload.rate());
+            long nominalMillis = originMillis + (long) (eventIndex * 1000.0 / workload.getMeanRate());
             return createUuid(7, nominalMillis << 16 | highBits >>> 48, random.nextLong());
         }
         return createUuid(4, highBits, random.nextLong());
@@ -103,6 +116,10 @@ public final class KeySpace implements KeyNames {
 
     /** Returns the row of an idempotency key of this run, and {@link #NO_ROW} for any other string. */
     public int findRefundRow(String idempotencyKey) {
+        if (idempotencyKey.isEmpty()) {
+            // The feed has one for every guarded append, and an exception for each would be slow.
+            return NO_ROW;
+        }
         try {
             UUID uuid = UUID.fromString(idempotencyKey);
             int row = (int) (uuid.getLeastSignificantBits() ^ computeRowMask(uuid.getMostSignificantBits()));

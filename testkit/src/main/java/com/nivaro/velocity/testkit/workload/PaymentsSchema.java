@@ -5,7 +5,10 @@ import com.nivaro.velocity.client.EventResult;
 import com.nivaro.velocity.testkit.history.RefundOutcome;
 import com.nivaro.velocity.testkit.history.RefundOutcome.Verdict;
 import com.nivaro.velocity.testkit.history.StoredEvent;
+import java.time.Duration;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The names of {@code examples/payments.yaml}, and the translation of its results for the history. */
@@ -19,7 +22,20 @@ public final class PaymentsSchema {
     public static final String REFUND = "refund";
     public static final String REFUNDED = "refunded";
 
+    private static final Pattern STREAM_START = Pattern.compile("(?m)^ +" + STREAM + ":.*\\n(?=( +))");
+
     private PaymentsSchema() {}
+
+    /** Returns {@code schemaText} with {@code retention}, rounded up to whole seconds, on the stream. */
+    public static String addRetention(String schemaText, Duration retention) {
+        Matcher streamStart = STREAM_START.matcher(schemaText);
+        if (!streamStart.find()
+                || Pattern.compile("(?m)^ +retention:").matcher(schemaText).find()) {
+            throw new IllegalArgumentException(
+                    "a retention needs a schema that has none, and has the line '%s:'".formatted(STREAM));
+        }
+        return streamStart.replaceFirst("$0$1retention: %ss\n".formatted(Math.ceilDiv(retention.toMillis(), 1000)));
+    }
 
     public static RefundOutcome toRefundOutcome(DecisionResult result) {
         Verdict verdict = result.approved()

@@ -8,6 +8,9 @@ public final class TransactionSource {
     public static final int HOT_MERCHANT = 0;
 
     private static final double MAX_BURST_SHARE = 0.25;
+    /** Burst cards follow the workload's cards, and new cards follow those. */
+    static final int BURST_CARD_RANGE = 1 << 24;
+
     private static final int MAX_AMOUNT = 1_000_000_000;
 
     private final Workload workload;
@@ -23,13 +26,14 @@ public final class TransactionSource {
         this.workload = workload;
         baseSeed = new SplittableRandom(workload.seed()).nextLong();
         cards = new ZipfDistribution(workload.cardCount(), workload.cardSkew());
-        otherMerchants = new ZipfDistribution(workload.merchantCount() - 1, workload.merchantSkew());
+        otherMerchants =
+                new ZipfDistribution(workload.merchantCount() - workload.hotMerchantCount(), workload.merchantSkew());
         extraFields = new ExtraFields(workload);
         int affordableCardCount = Math.max(1, (int) (workload.rate() * MAX_BURST_SHARE / workload.burstRate()));
         burstCardCount = Math.min(workload.burstCardCount(), affordableCardCount);
         burstShare = Math.min(MAX_BURST_SHARE, burstCardCount * workload.burstRate() / workload.rate());
-        burstsPerTransaction =
-                1000 / (workload.rate() * (double) workload.burstDuration().toMillis());
+        burstsPerTransaction = 1000
+                / (workload.getMeanRate() * (double) workload.burstDuration().toMillis());
     }
 
     public ExtraFields getExtraFields() {
@@ -44,15 +48,26 @@ public final class TransactionSource {
 
     public Transaction createTransaction(long index) {
         SplittableRandom random = new SplittableRandom(baseSeed + index);
-        int card = random.nextDouble() < burstShare
-                ? workload.cardCount()
-                        + burstCardCount * (int) ((double) index * burstsPerTransaction)
-                        + random.nextInt(burstCardCount)
-                : cards.findRank(random.nextDouble());
-        int merchant = random.nextDouble() < workload.hotMerchantShare()
-                ? HOT_MERCHANT
-                : 1 + otherMerchants.findRank(random.nextDouble());
+        int card = drawCard(index, random);
+        double merchantChoice = random.nextDouble();
+        int merchant = merchantChoice < workload.hotMerchantShare()
+                ? (int) (merchantChoice / workload.hotMerchantShare() * workload.hotMerchantCount())
+                : workload.hotMerchantCount() + otherMerchants.findRank(random.nextDouble());
         double amount = workload.amountMedian() * Math.exp(workload.amountSigma() * random.nextGaussian());
         return new Transaction(index, card, merchant, Math.clamp((long) amount, 1, MAX_AMOUNT));
+    }
+
+    private int drawCard(long index, SplittableRandom random) {
+        double choice = random.nextDouble();
+        if (choice < burstShare) {
+            long burstCard =
+                    burstCardCount * (long) ((double) index * burstsPerTransaction) + random.nextInt(burstCardCount);
+            return workload.cardCount() + (int) (burstCard % BURST_CARD_RANGE);
+        }
+        if (1 - choice <= workload.newCardShare()) {
+            int firstNewCard = workload.cardCount() + BURST_CARD_RANGE;
+            return firstNewCard + (int) (index % (Integer.MAX_VALUE - firstNewCard));
+        }
+        return cards.findRank(random.nextDouble());
     }
 }

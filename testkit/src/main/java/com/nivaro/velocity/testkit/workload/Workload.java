@@ -14,15 +14,24 @@ public record Workload(
         Duration duration,
         Duration surgeDuration,
         double surgeFactor,
+        double rampDepth,
+        Duration rampPeriod,
+        int batchSize,
+        String zoneWeights,
         int connectionCount,
         int sendersPerZone,
         Duration timeout,
+        Duration attemptTimeout,
+        int maxAttemptCount,
         int maxInFlight,
         int cardCount,
         double cardSkew,
+        double newCardShare,
         int merchantCount,
         double merchantSkew,
         double hotMerchantShare,
+        int hotMerchantCount,
+        IdFormat idFormat,
         boolean timeOrderedIds,
         int amountMedian,
         double amountSigma,
@@ -32,6 +41,8 @@ public record Workload(
         double lateEventShare,
         Duration maxLateEventAge,
         double excludeCurrentShare,
+        String guardDecision,
+        long dailyLimit,
         double retryShare,
         Duration maxRetryDelay,
         int burstCardCount,
@@ -47,12 +58,15 @@ public record Workload(
         double racingRefundShare,
         double replayedRefundShare,
         double oldRefundShare,
+        double hotRefundShare,
         Duration latencyLimit,
         Duration refundLatencyLimit,
         Duration window,
+        Duration retention,
         double verifiedRate,
         Duration maxClockSkew,
-        Duration auditTimeout) {
+        Duration auditTimeout,
+        boolean clusterIsFirstRelease) {
     private static final long MAX_COUNT = 1_000_000_000;
     private static final long MAX_MILLIS = Duration.ofDays(7).toMillis();
 
@@ -99,6 +113,27 @@ public record Workload(
         requireRange("old_refund_share", oldRefundShare, 0, 1);
         requireRange("window in ms", window.toMillis(), 1, MAX_MILLIS);
         requireRange("verified_rate", verifiedRate, 1, MAX_COUNT);
+        requireRange("ramp_depth", rampDepth, 0, 1);
+        requireRange("ramp_period in ms", rampPeriod.toMillis(), 1, MAX_MILLIS);
+        requireRange("batch_size", batchSize, 1, 100_000);
+        new ZoneWeights(zoneWeights);
+        requireRange(
+                "attempt_timeout in ms",
+                attemptTimeout.toMillis(),
+                attemptTimeout.isZero() ? 0 : 1,
+                timeout.toMillis());
+        requireRange("max_attempt_count", maxAttemptCount, 1, 100);
+        requireRange("new_card_share", newCardShare, 0, 1);
+        requireRange("hot_merchant_count", hotMerchantCount, 1, merchantCount - 1);
+        requireRange("daily_limit", dailyLimit, 0, Long.MAX_VALUE);
+        requireRange("hot_refund_share", hotRefundShare, 0, 1);
+        if (!retention.isZero()) {
+            long marginMillis =
+                    computeRetentionMargin(timeout, maxRetryDelay, maxClockSkew).toMillis();
+            long maxAgeMillis = Math.max(maxEventAge.toMillis(), maxLateEventAge.toMillis());
+            // Retention knows an event's time to the second, and refunds need a second of candidates.
+            requireRange("retention in ms", retention.toMillis(), maxAgeMillis + marginMillis + 2000, Long.MAX_VALUE);
+        }
     }
 
     /**
@@ -114,6 +149,29 @@ public record Workload(
     /** Returns a multiple of {@code zoneCount}. {@code cpuCount} is the number of CPUs for senders, or 0 if unpinned. */
     public int getSenderCount(int zoneCount, int cpuCount) {
         return zoneCount * (sendersPerZone > 0 ? sendersPerZone : Math.max(1, cpuCount / zoneCount));
+    }
+
+    public ZoneWeights parseZoneWeights() {
+        return new ZoneWeights(zoneWeights);
+    }
+
+    /** Returns the authorizations per second over whole periods of the ramp, without a surge. */
+    public double getMeanRate() {
+        return rate * (1 - rampDepth / 2);
+    }
+
+    public long getMaxEventAgeMillis() {
+        return Math.max(maxEventAge.toMillis(), maxLateEventAge.toMillis());
+    }
+
+    /** Returns how long before an event's expiry the generator stops writing to it. */
+    public Duration getRetentionMargin() {
+        return computeRetentionMargin(timeout, maxRetryDelay, maxClockSkew);
+    }
+
+    /** A write with an unknown outcome is retried after two timeouts, and the retry has a timeout too. */
+    private static Duration computeRetentionMargin(Duration timeout, Duration maxRetryDelay, Duration maxClockSkew) {
+        return timeout.multipliedBy(3).plus(maxRetryDelay).plus(maxClockSkew);
     }
 
     public long getMeasurementStartNanos() {

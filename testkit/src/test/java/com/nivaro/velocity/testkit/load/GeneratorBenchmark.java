@@ -13,11 +13,13 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
+import java.util.concurrent.ThreadFactory;
 import java.util.stream.Collectors;
 
 /**
  * Measures the generator and its clients against a running {@link StubCluster}, whose answers fail the verification. The
  * arguments are the stub's first port, the CPUs of the senders, and workload parameters such as {@code rate=2000000}.
+ * With one CPU, only zone a sends.
  */
 final class GeneratorBenchmark {
     private GeneratorBenchmark() {}
@@ -29,8 +31,12 @@ final class GeneratorBenchmark {
                         .map(argument -> argument.split("=", 2))
                         .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1], (_, later) -> later)));
         PrintStream progress = new PrintStream(OutputStream.nullOutputStream());
-        LoadOptions options = new LoadOptions("127.0.0.1:" + arguments[0], null, null, Map.of(), progress)
-                .withSenderCpus(CpuSet.parseList(arguments[1]));
+        CpuSet senderCpus = CpuSet.parseList(arguments[1]);
+        Map<String, ThreadFactory> zones = senderCpus.getCount() == 1
+                ? Map.of("a", Thread.ofPlatform().name("load-client").daemon().factory())
+                : Map.of();
+        LoadOptions options =
+                new LoadOptions("127.0.0.1:" + arguments[0], null, null, zones, progress).withSenderCpus(senderCpus);
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         DetachedProcess process = DetachedProcess.getCurrentProcess();
         Duration interval = workload.duration().minusMillis(500);

@@ -35,12 +35,13 @@ import java.util.stream.IntStream;
 
 /**
  * Three nodes on one thread that answer the generator's requests with made-up values, for {@link GeneratorBenchmark}.
- * The argument is the first of three ports. Like a shard, the thread polls its sockets on a tick.
+ * The arguments are the first of three ports, and the microseconds between two polls of the sockets. About 5,000 keep as
+ * many requests in flight as a cluster does.
  */
 final class StubCluster {
     private static final int SHARD_COUNT = 4;
     private static final int PARTITION_COUNT = 12;
-    private static final long TICK_NANOS = 500_000;
+
     private static final List<String> AGGREGATES = List.of(PaymentsSchema.COUNT, PaymentsSchema.SPEND);
     private static final Field AMOUNT = new Field(PaymentsSchema.AMOUNT, FieldType.INT, true, false);
     private static final SchemaDescriptor SCHEMA = new SchemaDescriptor(
@@ -83,13 +84,13 @@ final class StubCluster {
     }
 
     public static void main(String[] arguments) throws IOException {
-        new StubCluster(Integer.parseInt(arguments[0])).serveClients();
+        new StubCluster(Integer.parseInt(arguments[0])).serveClients(1000 * Long.parseLong(arguments[1]));
     }
 
-    private void serveClients() throws IOException {
+    private void serveClients(long tickNanos) throws IOException {
         while (true) {
             selector.select();
-            long tickEndNanos = System.nanoTime() + TICK_NANOS;
+            long tickEndNanos = System.nanoTime() + tickNanos;
             for (SelectionKey key : selector.selectedKeys()) {
                 if (key.channel() instanceof ServerSocketChannel listener) {
                     listener.accept()

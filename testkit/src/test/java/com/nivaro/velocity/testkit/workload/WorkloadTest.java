@@ -45,6 +45,11 @@ class WorkloadTest {
         "retry_share, 2",
         "extra_fields, country",
         "extra_fields, country=0",
+        "zone_weights, 1 2",
+        "id_format, short",
+        "retention, 10s",
+        "attempt_timeout, 3s",
+        "hot_merchant_count, 0",
         "speed, 1",
         "seed, ''"
     })

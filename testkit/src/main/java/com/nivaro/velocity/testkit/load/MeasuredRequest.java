@@ -1,0 +1,80 @@
+package com.nivaro.velocity.testkit.load;
+
+import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.testkit.report.Series;
+import com.nivaro.velocity.testkit.report.ZoneMetrics;
+import com.nivaro.velocity.testkit.workload.Workload;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** The attempts of one request of the traffic, which follow each other, and the callback of each. */
+final class MeasuredRequest<R> implements BiFunction<@Nullable R, @Nullable Throwable, @Nullable Void> {
+    private final Dispatcher dispatcher;
+    private final Request<R> request;
+    private final Series series;
+    private final VelocityClient client;
+    private final ZoneMetrics metrics;
+    private final long intendedNanos;
+    private long sentNanos;
+    private int attemptCount;
+
+    MeasuredRequest(
+            Dispatcher dispatcher,
+            Request<R> request,
+            Series series,
+            VelocityClient client,
+            ZoneMetrics metrics,
+            long intendedNanos) {
+        this.dispatcher = dispatcher;
+        this.request = request;
+        this.series = series;
+        this.client = client;
+        this.metrics = metrics;
+        this.intendedNanos = intendedNanos;
+    }
+
+    void sendAttempt(long nowNanos) {
+        sentNanos = nowNanos;
+        attemptCount++;
+        // Unlike whenComplete, handle does not wrap each failure in an exception with a stack trace.
+        request.sendMeasuredAttempt(client).handle(this);
+    }
+
+    @Override
+    public @Nullable Void apply(@Nullable R answer, @Nullable Throwable failure) {
+        long receivedNanos = dispatcher.clock().getNanos();
+        ErrorCode code = request.recordResult(answer, failure, sentNanos, receivedNanos);
+        if (code == null) {
+            dispatcher.recordDetails(answer, series, metrics, intendedNanos, receivedNanos);
+            metrics.recordAnswer(series, intendedNanos, receivedNanos);
+        } else if (canRetry(code)) {
+            retryAttempt(receivedNanos);
+        } else {
+            metrics.recordError(series, code, intendedNanos, receivedNanos);
+        }
+        return null;
+    }
+
+    private boolean canRetry(ErrorCode code) {
+        Workload workload = dispatcher.workload();
+        return code.isRetryable()
+                && series.isAuthorization()
+                && workload.attemptTimeout().isPositive()
+                && attemptCount < workload.maxAttemptCount();
+    }
+
+    /** After a prompt refusal, the retry waits for the rest of the timeout. */
+    private void retryAttempt(long nowNanos) {
+        long timeoutNanos = dispatcher.workload().attemptTimeout().toNanos();
+        long remainingNanos = sentNanos + timeoutNanos - nowNanos;
+        if (remainingNanos < timeoutNanos / 2) {
+            sendAttempt(nowNanos);
+        } else {
+            CompletableFuture.delayedExecutor(remainingNanos, TimeUnit.NANOSECONDS, Runnable::run)
+                    .execute(() -> sendAttempt(dispatcher.clock().getNanos()));
+        }
+    }
+}

@@ -1,0 +1,51 @@
+package com.nivaro.velocity.testkit.load;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.nivaro.velocity.testkit.workload.RunClock;
+import com.nivaro.velocity.testkit.workload.Workload;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** Each of two senders has 100 transactions per second, whose times are up to 5 s old. */
+class RetentionTest {
+    private static final long ORIGIN_MILLIS = 1_800_000_000_000L;
+    private static final long SECOND = 1_000_000_000;
+
+    private static Retention createRetention(String duration) {
+        Workload workload = Workload.load(null, Map.of("retention", duration, "duration", "52s"));
+        Retention retention = new Retention(workload, new RunClock(0, ORIGIN_MILLIS), 2);
+        for (int second = 0; second < 60; second++) {
+            retention.recordSecond(0, second, 100L * second);
+            retention.recordSecond(1, second, 100L * second);
+        }
+        return retention;
+    }
+
+    @Test
+    void retainsAnEventUntilTheEarliestTimeThatItCanHaveExpires() {
+        Retention retention = createRetention("30s");
+        long firstIndexOfTenthSecond = 2 * 1000;
+
+        assertThat(retention.isRetained(firstIndexOfTenthSecond, ORIGIN_MILLIS + 34_999))
+                .isTrue();
+        assertThat(retention.isRetained(firstIndexOfTenthSecond - 1, ORIGIN_MILLIS + 34_999))
+                .isFalse();
+        assertThat(retention.isRetained(firstIndexOfTenthSecond, ORIGIN_MILLIS + 35_000))
+                .isFalse();
+        assertThat(retention.isRetained(2 * 5999, ORIGIN_MILLIS + 100_000)).isFalse();
+    }
+
+    @Test
+    void refundsOnlyChargesThatOutlastTheRetries() {
+        Retention retention = createRetention("30s");
+
+        assertThat(retention.findFirstRefundableSequence(1, 10 * SECOND)).isZero();
+        assertThat(retention.findFirstRefundableSequence(1, 50 * SECOND)).isEqualTo(3700);
+    }
+
+    @Test
+    void retainsEverythingWithoutARetention() {
+        assertThat(createRetention("0s").isRetained(0, 2 * ORIGIN_MILLIS)).isTrue();
+    }
+}

@@ -1,0 +1,2 @@
+# Event ids are a decimal counter.
+id_format: sequential

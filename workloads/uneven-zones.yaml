@@ -1,0 +1,2 @@
+# Most requests come from one zone.
+zone_weights: 7 2 1
