@@ -144,3 +144,23 @@ The first rebuild that was measured to its end missed the limit for 20 s in a ro
 | After | 90 s | 7 of 56 | 45 |
 
 The node's own zone had twice as many late requests as the others in the last run, so such a node now forwards no writes either.
+
+## Deleting, overwriting and growing files
+
+A C program played three nodes at 1,000,000/s: three logs of 75 MB/s with a synchronous write every 0.5 ms, beside three writers of 48 MiB files at 75 MB/s.
+Two runs of 12 to 20 s each, at a load average under 10, except for the last row.
+
+| Background files | Log write p99 ms | p99.9 ms | Longest ms |
+|---|---|---|---|
+| None | 1.2, 0.5 | 2.8, 0.7 | 4.8, 2.8 |
+| Old ones overwritten | 0.8, 0.8 | 2.0, 1.5 | 4.2, 5.3 |
+| New ones, none deleted | 0.8, 0.7 | 1.1, 1.3 | 11.4, 4.3 |
+| New ones, old ones deleted 4 MiB at a time | 2.8, 2.3 | 4.9, 4.3 | 9.0, 12.7 |
+| The same, 1 MiB at a time | 1.4, 1.6 | 2.4, 3.1 | 21.5, 17.4 |
+
+Growing a file is free on this disk. Deletion costs about 3 ms of p99.9, and smaller steps recover half of that.
+
+## One scheduler
+
+Every kind of background work had a fixed rate, chosen for this disk: too fast for a congested one, and too slow for a rebuild on an idle one. `IoScheduler`
+gives each kind a range, and one share of all ranges follows the log's latency. Checkpoints and deletion keep a high minimum, because writes are refused when they fall behind.

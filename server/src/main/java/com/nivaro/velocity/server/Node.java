@@ -58,6 +58,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -190,8 +191,9 @@ public final class Node implements AutoCloseable {
         MetricsRegistry registry = register(new MetricsRegistry());
         ShardMetrics shardMetrics = new ShardMetrics(registry);
         digestMismatchCount = shardMetrics::getDigestMismatchCount;
-        log.setSyncListener(registry.addHistogram(
-                "velocity_fsync_duration_seconds", "Duration of the log's group commits.")::addSample);
+        LongConsumer syncHistogram = registry.addHistogram(
+                "velocity_fsync_duration_seconds", "Duration of the log's group commits.")::addSample;
+        log.setSyncListener(syncHistogram.andThen(storage.getScheduler()::recordLogWrite));
         for (int shardIndex = 0; shardIndex < config.shardCount(); shardIndex++) {
             shards.add(new ShardThread(shardIndex, context, log, monitor, shardMetrics, metadata));
         }
@@ -223,7 +225,8 @@ public final class Node implements AutoCloseable {
                 .startListening();
         shards.forEach(ShardThread::startThread);
         startPeerMonitor(context.peerMonitor());
-        monitor.addCounterSource(register(new BackgroundScrub(config, checkpoints.partitions()))::addCounters);
+        monitor.addCounterSource(
+                register(new BackgroundScrub(config, checkpoints.partitions(), storage.getScheduler()))::addCounters);
         monitor.addCounterSource(transfers::addCounters);
         monitor.addCounterSource(storage::addCounters);
         monitor.addCounterSource(filters::addCounters);

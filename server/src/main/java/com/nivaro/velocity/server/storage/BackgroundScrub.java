@@ -4,6 +4,7 @@ import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.server.threads.PeriodicTask;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.IoScheduler;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,13 +28,14 @@ public final class BackgroundScrub implements AutoCloseable {
     private static final Duration MAX_FIRST_DELAY = Duration.ofHours(1);
 
     private final Map<Integer, StoredPartition> partitions;
-    private final Pacer pacer = new Pacer(BYTES_PER_SECOND);
+    private final Pacer pacer;
     private final ScheduledExecutorService threads =
             Executors.newSingleThreadScheduledExecutor(NodeThreads.createLowPriorityFactory("scrub"));
 
     /** Starts scrubbing {@code partitions}, which holds the node's current replicas. */
-    public BackgroundScrub(NodeConfig config, Map<Integer, StoredPartition> partitions) {
+    public BackgroundScrub(NodeConfig config, Map<Integer, StoredPartition> partitions, IoScheduler scheduler) {
         this.partitions = partitions;
+        pacer = scheduler.createPacer(BYTES_PER_SECOND / 4, BYTES_PER_SECOND);
         long intervalMillis = config.scrubIntervalMillis();
         if (intervalMillis > 0) {
             PeriodicTask.scheduleTask(

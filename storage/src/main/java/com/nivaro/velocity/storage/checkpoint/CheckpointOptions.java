@@ -7,15 +7,15 @@ import com.nivaro.velocity.storage.history.segment.SegmentOptions;
  *
  * @param partitionCount that of the cluster
  * @param dictionaryBytes bounds the dictionaries of each partition in memory
- * @param writeBytesPerSecond the pace of checkpoints, and separately of loading filters and deleting files; merges get half of it
- * @param transferBytesPerSecond the pace of all checkpoint transfers together
+ * @param writeBytesPerSecond the highest pace of checkpoints, and separately of loading filters and deleting files; merges get half of it
+ * @param transferBytesPerSecond the highest pace of all checkpoint transfers together
  */
 public record CheckpointOptions(
         int partitionCount, long dictionaryBytes, long writeBytesPerSecond, long transferBytesPerSecond) {
     private static final long UNPACED_DICTIONARY_BYTES = 32L << 20;
 
     public static CheckpointOptions createPaced(int partitionCount, long dictionaryBytes) {
-        return new CheckpointOptions(partitionCount, dictionaryBytes, 256L << 20, 128L << 20);
+        return new CheckpointOptions(partitionCount, dictionaryBytes, 256L << 20, 512L << 20);
     }
 
     /** For stores outside a running node, whose I/O delays no request. */

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.IoErrorKind;
+import com.nivaro.velocity.storage.file.IoScheduler;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.HistoryResources;
 import com.nivaro.velocity.storage.history.index.FilterCache;
@@ -29,6 +30,7 @@ public final class CheckpointStorage implements AutoCloseable {
     private final Path directory;
     private final int partitionCount;
     private final DeferredFileDeleter fileDeleter;
+    private final IoScheduler scheduler = new IoScheduler(System::nanoTime);
     private final Pacer filterPacer;
     private final StoreContext context;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();
@@ -38,16 +40,18 @@ public final class CheckpointStorage implements AutoCloseable {
         this.directory = Files.createDirectories(directory.toAbsolutePath());
         Directories.syncPath(this.directory.resolve(".."));
         partitionCount = options.partitionCount();
-        fileDeleter =
-                new DeferredFileDeleter(this.directory.resolve("trash"), new Pacer(options.writeBytesPerSecond()));
-        var writePacer = new Pacer(options.writeBytesPerSecond());
-        filterPacer = new Pacer(options.writeBytesPerSecond());
-        var mergePacer = new Pacer(options.writeBytesPerSecond() / 2);
+        long writeRate = options.writeBytesPerSecond();
+        long transferRate = options.transferBytesPerSecond();
+        fileDeleter = new DeferredFileDeleter(
+                this.directory.resolve("trash"), scheduler.createPacer(writeRate / 2, writeRate));
+        var writePacer = scheduler.createPacer(writeRate / 2, writeRate);
+        filterPacer = scheduler.createPacer(writeRate / 4, writeRate);
+        var mergePacer = scheduler.createPacer(writeRate / 8, writeRate / 2);
         context = new StoreContext(
                 new HistoryResources(options.getSegmentOptions(), writePacer, mergePacer, new SecureRandom()),
                 new StoreMigrator(options, this.directory.toFile()::getUsableSpace),
                 writePacer,
-                new Pacer(options.transferBytesPerSecond()),
+                scheduler.createPacer(transferRate / 8, transferRate),
                 fileDeleter);
     }
 
@@ -74,6 +78,10 @@ public final class CheckpointStorage implements AutoCloseable {
         fileDeleter.discardPath(paths.getQuarantine());
         Directories.renameDurably(paths.root(), paths.getQuarantine());
         return openStore(partition, true);
+    }
+
+    public IoScheduler getScheduler() {
+        return scheduler;
     }
 
     /** Returns the filters of all stores. Its budget is 0 until it is set. */

@@ -3,18 +3,23 @@ package com.nivaro.velocity.storage.file;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
 
 /** Limits the combined byte rate of its callers. Idle time earns at most one step of credit. Thread-safe. */
 public class Pacer {
     /** Background work paces itself, and syncs cached writes, after at most this many bytes, which keeps the WAL's fsync fast. */
     public static final int STEP_BYTES = 1 << 20;
 
-    private final double nanosPerByte;
+    private final DoubleSupplier bytesPerSecond;
     private long nextNanos = System.nanoTime();
     private long acquiredBytes;
 
     public Pacer(long bytesPerSecond) {
-        nanosPerByte = 1e9 / bytesPerSecond;
+        this(() -> bytesPerSecond);
+    }
+
+    Pacer(DoubleSupplier bytesPerSecond) {
+        this.bytesPerSecond = bytesPerSecond;
     }
 
     /** Waits until the bytes of earlier calls have used up their time, and charges {@code byteCount} to later ones. */
@@ -48,7 +53,7 @@ public class Pacer {
         acquiredBytes += byteCount;
         long nowNanos = System.nanoTime();
         long delayNanos = Math.max(0, nextNanos - nowNanos);
-        nextNanos = nowNanos + delayNanos + (long) (byteCount * nanosPerByte);
+        nextNanos = nowNanos + delayNanos + (long) (byteCount * 1e9 / bytesPerSecond.getAsDouble());
         return delayNanos;
     }
 }
