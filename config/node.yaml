@@ -43,9 +43,12 @@ secret_file: cluster-secret
 # Admin actions and refused requests, as JSON Lines. The node rotates the file.
 audit_log: /var/log/velocity/audit.jsonl
 
-# Off-heap memory for windows and recent records; the default is half of the memory that the JVM heap leaves.
-# The JVM heap (3 GiB) and the block cache come on top. Give all nodes the same budget.
+# Off-heap memory for windows, recent records and filters; the default is half of the memory that the JVM heap leaves.
+# The JVM heap (3 GiB) comes on top. Give all nodes the same budget.
 #memory_budget: 16GiB
+
+# The part of it that the filters of stored records may take; the default is half. Less costs disk reads.
+#filter_budget: 8GiB
 
 # Threads that own partitions; the default is five eighths of the CPUs.
 #shard_count: 4

@@ -29,8 +29,8 @@ import org.slf4j.LoggerFactory;
 final class ResourceMonitor implements NodeResources {
     private static final Logger LOGGER = LoggerFactory.getLogger(ResourceMonitor.class);
 
-    /** The room for a purge takes at most the reciprocal of this of the volume. */
-    private static final int PURGE_RESERVE_DIVISOR = 5;
+    /** The room for a repair takes at most the reciprocal of this of the volume. */
+    private static final int REPAIR_RESERVE_DIVISOR = 5;
 
     private static final int MEMORY_RESERVE_DIVISOR = 8;
     private static final long MIN_MEMORY_RESERVE_BYTES = 64L << 20;
@@ -43,12 +43,12 @@ final class ResourceMonitor implements NodeResources {
     private final WriteAheadLog log;
     private final FileStore disk;
     private final long baseReserveBytes;
-    private final long maxPurgeReserveBytes;
+    private final long maxRepairReserveBytes;
     private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private volatile @Nullable String shortage;
     private volatile boolean isReserveExhausted;
-    /** A purge or a compaction needs room for a copy of the largest partition. */
-    private volatile long purgeReserveBytes;
+    /** A repair needs room for a copy of the largest partition. */
+    private volatile long repairReserveBytes;
 
     private volatile long freeDiskBytes;
     private volatile long stateDiskBytes;
@@ -59,7 +59,7 @@ final class ResourceMonitor implements NodeResources {
         this.stateDirectory = stateDirectory;
         this.log = log;
         disk = Files.getFileStore(stateDirectory);
-        maxPurgeReserveBytes = disk.getTotalSpace() / PURGE_RESERVE_DIVISOR;
+        maxRepairReserveBytes = disk.getTotalSpace() / REPAIR_RESERVE_DIVISOR;
         baseReserveBytes = DiskReserve.computeBytes(disk);
         diskReport = createDiskReport(Map.of());
     }
@@ -74,7 +74,7 @@ final class ResourceMonitor implements NodeResources {
         return isReserveExhausted;
     }
 
-    /** Recovery holds the pinned entries on the heap. In a shortage, a checkpoint frees memory and log, and starts a purge. */
+    /** Recovery holds the pinned entries on the heap. In a shortage, a checkpoint frees memory, log and expired segments. */
     @Override
     public long getPinnedLogLimitBytes() {
         return shortage != null
@@ -132,8 +132,8 @@ final class ResourceMonitor implements NodeResources {
 
     void measureStateDirectory() {
         stateDiskBytes = measureBytes(stateDirectory.toFile());
-        purgeReserveBytes = Math.min(
-                maxPurgeReserveBytes,
+        repairReserveBytes = Math.min(
+                maxRepairReserveBytes,
                 listFiles(stateDirectory.toFile(), "partition-\\d+")
                         .flatMap(partition -> listFiles(partition, "store-\\d+"))
                         .mapToLong(ResourceMonitor::measureBytes)
@@ -157,13 +157,13 @@ final class ResourceMonitor implements NodeResources {
         return new DiskReport(
                 stateDirectory.toFile().getUsableSpace(),
                 baseReserveBytes,
-                maxPurgeReserveBytes,
+                maxRepairReserveBytes,
                 Math.max(0, log.getSizeLimitBytes() - log.getDiskBytes()),
                 bytesByPartition);
     }
 
     private long getDiskReserveBytes() {
-        return baseReserveBytes + purgeReserveBytes;
+        return baseReserveBytes + repairReserveBytes;
     }
 
     private static Stream<File> listFiles(File directory, String nameRegex) {

@@ -9,15 +9,15 @@ import java.util.Map;
 /**
  * One measurement of a node's disk.
  *
- * @param reserveBytes the node refuses writes below this much free space plus the room for a purge
- * @param maxPurgeBytes the room for a purge is the size of the largest partition, up to this limit
+ * @param reserveBytes the node refuses writes below this much free space plus the room for a repair
+ * @param maxRepairBytes the room for a repair is the size of the largest partition, up to this limit
  * @param logGrowthBytes how much the write-ahead log can still grow
  * @param bytesByPartition the size of each checkpoint, or of the part that has been received
  */
 public record DiskReport(
         long freeBytes,
         long reserveBytes,
-        long maxPurgeBytes,
+        long maxRepairBytes,
         long logGrowthBytes,
         Map<Integer, Long> bytesByPartition) {
     /** Keeps the sum over all partitions within a {@code long}. */
@@ -37,7 +37,7 @@ public record DiskReport(
     void write(ByteWriter writer) {
         writer.writeVarLong(freeBytes)
                 .writeVarLong(reserveBytes)
-                .writeVarLong(maxPurgeBytes)
+                .writeVarLong(maxRepairBytes)
                 .writeVarLong(logGrowthBytes);
         writer.writeVarLong(bytesByPartition.size());
         bytesByPartition.forEach(

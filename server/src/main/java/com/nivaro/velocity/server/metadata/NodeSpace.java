@@ -77,8 +77,8 @@ final class NodeSpace {
 
     private long getUnreservedBytes(int nodeId) {
         DiskReport disk = observations.getDiskReport(nodeId);
-        long purgeBytes = Math.min(disk.maxPurgeBytes(), maxPartitionBytes);
-        return disk.freeBytes() - disk.reserveBytes() - purgeBytes - incomingBytesByNode.getOrDefault(nodeId, 0L);
+        long repairBytes = Math.min(disk.maxRepairBytes(), maxPartitionBytes);
+        return disk.freeBytes() - disk.reserveBytes() - repairBytes - incomingBytesByNode.getOrDefault(nodeId, 0L);
     }
 
     private long countMissingBytes(int partition, int nodeId) {
