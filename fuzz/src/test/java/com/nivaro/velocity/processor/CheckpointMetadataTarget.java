@@ -19,10 +19,15 @@ public final class CheckpointMetadataTarget implements FuzzTarget {
         return new PartitionState(Inputs.SCHEMA, 0, 1, 1, metadata);
     }
 
-    /** Returns the cut of a state with two events, whose records are already freed. */
+    /** Returns the cut of a state with two events and one delivered delta, whose records are already freed. */
     static CheckpointCut createCut() {
         try (PartitionState state = createState(null)) {
             appendEvent(state, "e1");
+            ByteWriter batch = new ByteWriter();
+            state.writeDeltaBatch(0, 0, Integer.MAX_VALUE, batch);
+            ByteWriter entry = new ByteWriter().writeLong(LOG_TIME);
+            state.writeDeliverCommand(new ByteReader(batch.toByteArray()), entry);
+            state.applyEntry(1, entry.toByteArray(), 0, null);
             appendEvent(state, "e2");
             return state.beginCheckpoint();
         }

@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.BackfillBatch;
 import com.nivaro.velocity.processor.apply.EntryApplier;
+import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.apply.SchemaApplier;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.Outbox;
@@ -48,7 +49,7 @@ public final class PartitionState implements AutoCloseable {
     private ReadRequests reads;
 
     /**
-     * Creates an empty state, or restores a checkpoint; its window chunks must then be replayed before any other call.
+     * Creates an empty state, or restores a checkpoint; its events and window chunks must then be replayed before any other call.
      *
      * @param schema any version of the cluster's schema; the checkpoint or the log determines the partition's version
      * @param hashSeed seeds the in-memory hash tables; it may differ between replicas and restarts
@@ -69,6 +70,11 @@ public final class PartitionState implements AutoCloseable {
         validator = new RequestValidator(partition, partitionCount, components);
         reads = new ReadRequests(validator, components);
         applier = new EntryApplier(components);
+    }
+
+    /** Returns the scans of the checkpoint's events that restore the windows which have no inputs. */
+    public List<EventReplay> listEventReplays() {
+        return EventReplay.listReplays(components.windows(), getLogTime());
     }
 
     /** Restores the window inputs of one chunk of the restored checkpoint or of an earlier one. */
@@ -269,7 +275,8 @@ public final class PartitionState implements AutoCloseable {
                 windowExpiryTime,
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
-                EventExpiry.create(components));
+                EventExpiry.create(components)
+                        .keepEventsAfter(streamId -> components.windows().getReplayCutoff(streamId, getLogTime())));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */

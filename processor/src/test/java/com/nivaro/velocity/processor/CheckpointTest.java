@@ -14,7 +14,20 @@ import org.junit.jupiter.api.Test;
 
 class CheckpointTest {
     private static final long NOW = 1_700_000_000_000L;
-    private static final Schema SCHEMA = Requests.loadExampleSchema();
+
+    /** The filters give the card window inputs; {@link EventReplayTest} covers windows without. */
+    private static final Schema SCHEMA = Schema.parse("""
+            streams:
+              transactions:
+                fields: {card: string, merchant: string, amount: int}
+                primary_key: card
+                aggregates:
+                  card:
+                    count_5m: {function: count, window: 5m, where: "event.amount > 0"}
+                    spend_5m: {function: sum, field: amount, window: 5m, where: "event.amount > 0"}
+                  merchant:
+                    count_5m: {function: count, window: 5m}
+            """, "s.yaml");
 
     private final Requests requests = new Requests(SCHEMA, 0);
     private final TestReplica replica = new TestReplica(SCHEMA, 0, 1, 1);

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor;
 
 import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -15,6 +16,15 @@ final class StoredEvents {
         if (RecordKeys.isEventKey(key)) {
             recordsByOffset.putIfAbsent(EventRecord.decode(value).offset(), Map.entry(key, value));
         }
+    }
+
+    /** Deletes every event that {@code expiry} allows, which the store does only by whole segments. */
+    void deleteExpiredEvents(RecordExpiry expiry) {
+        recordsByOffset
+                .values()
+                .removeIf(record -> EventRecord.decode(record.getValue()).time()
+                        <= expiry.getStream(RecordKeys.readStreamId(new ByteReader(record.getKey())))
+                                .expiredTime());
     }
 
     void scanEvents(RecordScan scan) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.apply.AnswerSink;
 import com.nivaro.velocity.processor.apply.BackfillBatch;
+import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.request.PreparedRead;
@@ -139,6 +140,7 @@ public final class TestReplica implements AutoCloseable {
         }
         segments.add(new Segment(cut.windowChunks(), cut.windowExpiryTime()));
         segments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
+        storedEvents.deleteExpiredEvents(cut.recordExpiry());
         metadata = cut.encodeMetadata();
         checkpointIndex = openCutIndex;
         openCut = null;
@@ -192,6 +194,10 @@ public final class TestReplica implements AutoCloseable {
         state.close();
         openCut = null;
         state = new PartitionState(schema, partition, partitionCount, hashSeed, metadata);
+        for (EventReplay replay : state.listEventReplays()) {
+            scanRecords(replay);
+            replay.completeReplay();
+        }
         segments.forEach(segment -> segment.chunks().forEach(state::replayWindowChunk));
         log.subList(checkpointIndex, log.size()).forEach(payload -> state.applyEntry(EPOCH, payload, 1, null));
         requireEqualDigests();

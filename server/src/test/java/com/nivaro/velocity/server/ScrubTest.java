@@ -34,8 +34,11 @@ final class ScrubTest {
                 IntStream.range(0, EVENT_COUNT).forEach(number -> client.append(STREAM, createEvent(number)));
                 client.checkpoint();
                 cluster.stopNode(3);
-                flipBit("partition-0", "glob:**/index-*");
-                flipBit("partition-1", "glob:**/window-*");
+                // Only the merchant's partition has window inputs.
+                Path windowFile = findFile("glob:**/window-*");
+                flipBit(windowFile);
+                flipBit(findFile("glob:**/partition-%s/**/index-*"
+                        .formatted(windowFile.toString().contains("partition-0/") ? 1 : 0)));
                 waitUntil("the scrub finds the damage", () -> getCounter(client, "damaged_replica_count") == 2);
                 long scrubbedBytes = getCounter(client, "scrubbed_bytes");
                 waitUntil("the scrub continues", () -> getCounter(client, "scrubbed_bytes") > 2 * scrubbedBytes);
@@ -75,19 +78,22 @@ final class ScrubTest {
                 .getOrDefault(name, -1L);
     }
 
-    /** Changes a byte near the start of a file of node 1, which no request reads here. */
-    private void flipBit(String partitionName, String pattern) throws IOException {
-        Path store = directory.resolve("data-1/state", partitionName, "store-1");
-        try (Stream<Path> paths = Files.walk(store)) {
-            Path path = paths.filter(store.getFileSystem().getPathMatcher(pattern)::matches)
+    private Path findFile(String pattern) throws IOException {
+        Path state = directory.resolve("data-1/state");
+        try (Stream<Path> paths = Files.walk(state)) {
+            return paths.filter(state.getFileSystem().getPathMatcher(pattern)::matches)
                     .findFirst()
                     .orElseThrow();
-            try (var content = new RandomAccessFile(path.toFile(), "rwd")) {
-                content.seek(20);
-                int value = content.read();
-                content.seek(20);
-                content.write(value ^ 1);
-            }
+        }
+    }
+
+    /** Changes a byte near the start of a file, which no request reads here. */
+    private static void flipBit(Path path) throws IOException {
+        try (var content = new RandomAccessFile(path.toFile(), "rwd")) {
+            content.seek(20);
+            int value = content.read();
+            content.seek(20);
+            content.write(value ^ 1);
         }
     }
 }

@@ -161,6 +161,27 @@ public final class ColumnStore implements AutoCloseable {
         return store;
     }
 
+    /** Returns the length of the longest window of the replayed columns, or 0. */
+    public long getLongestReplayedMillis() {
+        return longestReplayedMillis;
+    }
+
+    /** Returns the event time up to which no replayed column has an event. */
+    public long getReplayCutoff(long logTime) {
+        return replayedCount == 0 ? Long.MAX_VALUE : logTime - longestReplayedMillis;
+    }
+
+    /**
+     * Returns whether the events of the longest window restore every column, and are no more than the inputs that they
+     * replace.
+     */
+    public boolean isRestoredByEvents() {
+        return tables.length == 0
+                && columns.stream()
+                        .anyMatch(column -> column.condition().equals(Column.Condition.ALWAYS)
+                                && getReplayedMillis(column) == longestReplayedMillis);
+    }
+
     /** Returns the {@code CheckpointCut#windowExpiryTime} of an input for an event at {@code time}. */
     public long getExpiryTime(long time, long logTime) {
         return tables.length == 0 ? time + longestReplayedMillis : Math.max(time + longestReplayedMillis, logTime + 1);
@@ -168,10 +189,7 @@ public final class ColumnStore implements AutoCloseable {
 
     /** Adds an event to a key and, if {@code loadsResults}, loads the key's results at {@code logTime}. */
     void addEvent(WindowOperation key, byte[] array, long time, Operands event, long logTime, boolean loadsResults) {
-        for (int column = 0; column < replayedCount; column++) {
-            replayedValues[slotByColumn[column]] = event.getNumber(column);
-        }
-        addReplayedValues(key, array, time, logTime, loadsResults);
+        addToReplayedColumns(key, array, time, event, logTime, loadsResults);
         if (loadsResults) {
             resultTime = logTime;
         }
@@ -187,6 +205,14 @@ public final class ColumnStore implements AutoCloseable {
         if (loadsResults) {
             loadTableResults(logTime);
         }
+    }
+
+    void addToReplayedColumns(
+            WindowOperation key, byte[] array, long time, Operands event, long logTime, boolean loadsResults) {
+        for (int column = 0; column < replayedCount; column++) {
+            replayedValues[slotByColumn[column]] = event.getNumber(column);
+        }
+        addReplayedValues(key, array, time, logTime, loadsResults);
     }
 
     /** Adds a stored event to the {@code selected} columns only, which must have tables. */

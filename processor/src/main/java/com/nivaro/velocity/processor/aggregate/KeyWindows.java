@@ -191,6 +191,12 @@ public final class KeyWindows implements AutoCloseable {
         columns.addEvent(operation, array, time, operands, logTime, loadsTotals);
     }
 
+    /** Adds a stored event that has no input. The columns that have a table were added after it. */
+    public void replayEvent(WindowOperation operation, byte[] array, AggregatedEvent event, long logTime) {
+        operands.loadEvent(event);
+        columns.addToReplayedColumns(operation, array, event.getTime(), operands, logTime, false);
+    }
+
     /** Applies the part of an input that follows its key, and returns the input's expiry time. */
     public long applyInput(WindowOperation operation, ByteReader content, long logTime) {
         if (operation.inputKind == KIND_SNAPSHOT) {

@@ -27,6 +27,7 @@ public final class PartitionWindows implements AutoCloseable {
     private final StateDigest digest;
     private final ByteReader content = new ByteReader();
     private final List<EventStatistics> statisticsByStream = new ArrayList<>();
+    private final List<ReplayRanges> replayRangesByStream = new ArrayList<>();
 
     /** By stream and layout id: the latest version that has the layout. */
     private final List<List<KeyWindows>> layoutsByStream = new ArrayList<>();
@@ -90,6 +91,7 @@ public final class PartitionWindows implements AutoCloseable {
             }
             firstIndexes[stream.id() + 1] = allWindows.size();
         }
+        replayRangesByStream.forEach(ReplayRanges::closeRange);
         schema = next;
         firstIndexByStream = firstIndexes;
         currentWindows = allWindows.toArray(KeyWindows[]::new);
@@ -110,6 +112,17 @@ public final class PartitionWindows implements AutoCloseable {
 
     public EventStatistics getStatistics(int streamId) {
         return statisticsByStream.get(streamId);
+    }
+
+    public ReplayRanges getReplayRanges(int streamId) {
+        return replayRangesByStream.get(streamId);
+    }
+
+    /** Returns the event time up to which no start needs the records of a stream, as of the last checkpoint's beginning. */
+    public long getReplayCutoff(int streamId, long logTime) {
+        return getReplayRanges(streamId).isEmpty()
+                ? Long.MAX_VALUE
+                : getWindows(streamId, 0).getColumns().getReplayCutoff(logTime);
     }
 
     /** Returns the current windows of a stream, by key index. */
@@ -147,11 +160,15 @@ public final class PartitionWindows implements AutoCloseable {
     public void writeCheckpoint(ByteWriter metadata) {
         statisticsByStream.forEach(statistics -> statistics.writeCheckpoint(metadata));
         listCoverages().forEach(coverage -> coverage.writeCheckpoint(metadata));
+        replayRangesByStream.forEach(ranges -> ranges.writeCheckpoint(metadata));
     }
 
-    public void restoreCheckpoint(ByteReader metadata) {
+    public void restoreCheckpoint(ByteReader metadata, boolean isReleased) {
         statisticsByStream.forEach(statistics -> statistics.restoreCheckpoint(metadata));
         listCoverages().forEach(coverage -> coverage.restoreCheckpoint(metadata));
+        if (!isReleased) {
+            replayRangesByStream.forEach(ranges -> ranges.restoreCheckpoint(metadata));
+        }
     }
 
     public KeyWindows getWindows(int windowsIndex) {
@@ -226,6 +243,9 @@ public final class PartitionWindows implements AutoCloseable {
 
     /** See {@link WindowSnapshots#beginCheckpoint}. */
     public long beginCheckpoint(long logTime) {
+        for (int streamId = 0; streamId < replayRangesByStream.size(); streamId++) {
+            getReplayRanges(streamId).expireEvents(getReplayCutoff(streamId, logTime));
+        }
         return snapshots.beginCheckpoint(logTime);
     }
 
@@ -258,6 +278,7 @@ public final class PartitionWindows implements AutoCloseable {
             layoutsByStream.add(new ArrayList<>());
             layoutIdsByStream.add(new ArrayList<>());
             statisticsByStream.add(new EventStatistics());
+            replayRangesByStream.add(new ReplayRanges());
         }
         List<KeyWindows> layouts = layoutsByStream.get(key.streamId());
         List<Integer> layoutIds = layoutIdsByStream.get(key.streamId());

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.aggregate.Coverage;
 import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.aggregate.ReplayRanges;
 import com.nivaro.velocity.processor.aggregate.WindowInput;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
@@ -18,6 +19,7 @@ import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns new and updated events of one stream into window inputs: it applies those of the primary key, and queues those
@@ -29,6 +31,9 @@ final class EventAggregator {
     private final Outbox outbox;
     private final EventStatistics statistics;
     private final KeyWindows primary;
+
+    /** Null if new events need an input for their primary key. */
+    private final @Nullable ReplayRanges replayRanges;
 
     /** By key index. */
     private final KeyWindows[] keys;
@@ -47,6 +52,12 @@ final class EventAggregator {
         statistics = windows.getStatistics(stream.id());
         keys = windows.listWindows(stream.id()).toArray(KeyWindows[]::new);
         primary = keys[0];
+        // A window must not keep whole events beyond their retention.
+        boolean outlivesWindows = !stream.hasRetention()
+                || stream.retentionMillis() >= primary.getColumns().getLongestReplayedMillis();
+        replayRanges = outlivesWindows && primary.getColumns().isRestoredByEvents()
+                ? windows.getReplayRanges(stream.id())
+                : null;
         event = new AggregatedEvent(stream);
         previousEvent = new AggregatedEvent(stream);
     }
@@ -68,8 +79,16 @@ final class EventAggregator {
         event.wrap(array, recordKeyOffset, primaryKey, time, values);
         if (primary.loadEvent(event)) {
             primary.addLoadedEvent(primaryKey, array, time, logTime, loadsTotals);
-            primary.writeInput(KeyWindows.KIND_EVENT, event, input);
-            recordInput(primary.getColumns().getExpiryTime(time, logTime));
+            if (replayRanges == null) {
+                primary.writeInput(KeyWindows.KIND_EVENT, event, input);
+                recordInput(primary.getColumns().getExpiryTime(time, logTime));
+            } else {
+                replayRanges.addEvent(
+                        progress.getOffset(),
+                        time,
+                        logTime,
+                        primary.getColumns().getLongestReplayedMillis());
+            }
         } else if (loadsTotals) {
             primary.loadTotals(array, primaryKey.keyOffset, primaryKey.keyLength, logTime);
         }

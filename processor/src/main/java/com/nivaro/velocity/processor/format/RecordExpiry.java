@@ -2,6 +2,8 @@ package com.nivaro.velocity.processor.format;
 
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntToLongFunction;
+import java.util.stream.IntStream;
 
 /**
  * Tells the storage which records it may delete, as of one checkpoint. Bindings, outcomes and key state never expire.
@@ -29,5 +31,15 @@ public record RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOut
 
     public Stream getStream(int streamId) {
         return streamId < streams.size() ? streams.get(streamId) : Stream.PERMANENT;
+    }
+
+    /** Returns an expiry that also keeps, by stream id, the events after {@code cutoffByStream}. */
+    public RecordExpiry keepEventsAfter(IntToLongFunction cutoffByStream) {
+        List<Stream> lowered = IntStream.range(0, streams.size())
+                .mapToObj(id -> new Stream(
+                        streams.get(id).retentionMillis,
+                        Math.min(streams.get(id).expiredTime, cutoffByStream.applyAsLong(id))))
+                .toList();
+        return new RecordExpiry(logTime, expiredAnswerTime, trimmedOutboxOffset, lowered);
     }
 }

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.processor.format;
 
 /**
- * A bounded visit of a stream's checkpointed events in the order of their log offsets. An event is visited once, with any
- * of its versions. It may have expired, and its key may since belong to another event. Used by one thread at a time.
+ * A bounded visit of a stream's checkpointed events in the order of their log offsets. An event is visited once, with its
+ * first version. It may have expired, and its key may since belong to another event. Used by one thread at a time.
  */
 public interface RecordScan {
     int getStreamId();

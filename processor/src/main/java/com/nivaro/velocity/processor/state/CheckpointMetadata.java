@@ -71,7 +71,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
                 throw new MalformedDataException("the checkpoint has an invalid schema: " + exception.getMessage());
             }
         }
-        components.windows().restoreCheckpoint(metadata);
+        components.windows().restoreCheckpoint(metadata, isReleased);
         components.progress().restoreCheckpoint(metadata);
         components.digest().restoreCheckpoint(metadata, isReleased);
         components.feed().restoreCheckpoint(metadata, isReleased);

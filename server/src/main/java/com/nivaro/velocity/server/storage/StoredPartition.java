@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.storage;
 
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.LogPosition;
@@ -40,6 +41,10 @@ public record StoredPartition(int partition, int partitionCount, Schema schema, 
                 RANDOM.nextLong(),
                 checkpoint == null ? null : checkpoint.metadata());
         try {
+            for (EventReplay replay : state.listEventReplays()) {
+                store.scanRecords(replay);
+                replay.completeReplay();
+            }
             store.replayWindowChunks(state::replayWindowChunk);
         } catch (IOException | MalformedDataException failure) {
             state.close();

@@ -78,6 +78,8 @@ public final class SimulatedCluster implements AutoCloseable {
                 aggregates:
                   card:
                     approved_spend: {function: sum, field: amount, window: 1h, where: "!event.declined"}
+                    # Makes a start restore approved_spend from the stored events, which every decision then checks.
+                    attempts: {function: count, window: 1h}
                 required_decision: authorize
                 decisions:
                   authorize:

@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
@@ -11,10 +12,11 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,12 @@ record StoredCheckpoint(
         RecoveryPoint point,
         byte @Nullable [] metadata,
         Map<ByteBuffer, byte[]> records,
+        NavigableMap<Long, Event> firstVersionsByOffset,
         List<WindowSegment> segments) {
-    static final StoredCheckpoint EMPTY = new StoredCheckpoint(RecoveryPoint.EMPTY, null, Map.of(), List.of());
+    static final StoredCheckpoint EMPTY =
+            new StoredCheckpoint(RecoveryPoint.EMPTY, null, Map.of(), Collections.emptyNavigableMap(), List.of());
+
+    record Event(int streamId, long time, byte[] key, byte[] value) {}
 
     /** The window inputs of one cut. */
     record WindowSegment(List<byte[]> chunks, long expiryTime) {}
@@ -32,26 +38,30 @@ record StoredCheckpoint(
     StoredCheckpoint addCut(RecoveryPoint newPoint, CheckpointCut cut) {
         Map<ByteBuffer, byte[]> newRecords = new HashMap<>(records);
         RecordCursor cursor = cut.records().openCursor();
+        NavigableMap<Long, Event> events = new TreeMap<>(firstVersionsByOffset);
         while (cursor.moveToNext()) {
-            newRecords.put(ByteBuffer.wrap(cursor.copyKey()), cursor.copyValue());
+            byte[] key = cursor.copyKey();
+            byte[] value = cursor.copyValue();
+            newRecords.put(ByteBuffer.wrap(key), value);
+            if (RecordKeys.isEventKey(key)) {
+                EventRecord record = EventRecord.decode(value);
+                events.putIfAbsent(
+                        record.offset(),
+                        new Event(RecordKeys.readStreamId(new ByteReader(key)), record.time(), key, value));
+            }
         }
+        events.values()
+                .removeIf(event -> event.time
+                        <= cut.recordExpiry().getStream(event.streamId).expiredTime());
         List<WindowSegment> newSegments = new ArrayList<>(segments);
         newSegments.add(new WindowSegment(List.copyOf(cut.windowChunks()), cut.windowExpiryTime()));
         newSegments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
-        return new StoredCheckpoint(newPoint, cut.encodeMetadata(), newRecords, newSegments);
+        return new StoredCheckpoint(newPoint, cut.encodeMetadata(), newRecords, events, newSegments);
     }
 
-    @SuppressWarnings("ByteBufferBackingArray")
     void scanRecords(RecordScan scan) {
-        TreeMap<Long, byte[]> keysByOffset = new TreeMap<>();
-        records.forEach((key, value) -> {
-            if (RecordKeys.isEventKey(key.array())
-                    && RecordKeys.readStreamId(new ByteReader(key.array())) == scan.getStreamId()) {
-                keysByOffset.put(EventRecord.decode(value).offset(), key.array());
-            }
-        });
-        for (byte[] key : keysByOffset.tailMap(scan.getStartOffset()).values()) {
-            if (!scan.visitRecord(key, Objects.requireNonNull(records.get(ByteBuffer.wrap(key))))) {
+        for (Event event : firstVersionsByOffset.tailMap(scan.getStartOffset()).values()) {
+            if (event.streamId == scan.getStreamId() && !scan.visitRecord(event.key, event.value)) {
                 return;
             }
         }
@@ -60,6 +70,10 @@ record StoredCheckpoint(
     RestoredCheckpoint restoreState(int partition, int partitionCount, long hashSeed) {
         PartitionState state =
                 new PartitionState(SimulatedCluster.SCHEMA, partition, partitionCount, hashSeed, metadata);
+        for (EventReplay replay : state.listEventReplays()) {
+            scanRecords(replay);
+            replay.completeReplay();
+        }
         segments.forEach(segment -> segment.chunks().forEach(state::replayWindowChunk));
         return new RestoredCheckpoint(point, state);
     }
