@@ -28,7 +28,7 @@ public final class IndexPageTarget implements FuzzTarget {
 
     @Override
     public void runInput(byte[] input) {
-        if (!entries.tryDecode(Arrays.copyOf(input, PageFile.createPage().length), ADDRESSES)) {
+        if (!entries.tryDecode(Arrays.copyOf(input, PageFile.createPage().length), ADDRESSES, 0, Fingerprinter.END)) {
             return;
         }
         long[] fingerprints = Arrays.copyOf(entries.fingerprints, entries.entryCount);
@@ -37,7 +37,7 @@ public final class IndexPageTarget implements FuzzTarget {
         assertThat(Arrays.stream(fingerprints)).allMatch(each -> each >= 0 && each < Fingerprinter.END);
         assertThat(Arrays.stream(ordinals)).allMatch(each -> each >= 0 && each < ADDRESSES.getBlockCount());
         int count = EntryPage.countFittingEntries(fingerprints, 0, fingerprints.length, ADDRESSES.getOrdinalBits());
-        assertThat(entries.tryDecode(encodePage(fingerprints, ordinals, count), ADDRESSES))
+        assertThat(entries.tryDecode(encodePage(fingerprints, ordinals, count), ADDRESSES, 0, Fingerprinter.END))
                 .isTrue();
         assertThat(Arrays.copyOf(entries.fingerprints, entries.entryCount))
                 .isEqualTo(Arrays.copyOf(fingerprints, count));

@@ -101,15 +101,15 @@ public final class CandidateCursor {
         EntryPage entries = scratch.entries;
         PageFile file = getPendingFile().file;
         file.takePage(buffer, pageIndex, scratch.page);
-        entries.decodePage(scratch.page, runs[runIndex].run().addresses(), file, pageIndex);
+        entries.decodePage(
+                scratch.page, runs[runIndex].run().addresses(), fingerprint, fingerprint + 1, file, pageIndex);
         readCount++;
         if (search != null && !search.acceptPage(entries)) {
             pageIndex = search.getPageIndex();
             return;
         }
         search = null;
-        int start = entries.findCeilingIndex(fingerprint);
-        ordinals = Arrays.copyOfRange(entries.ordinals, start, entries.findCeilingIndex(fingerprint + 1));
+        ordinals = Arrays.copyOf(entries.ordinals, entries.entryCount);
         ordinalIndex = 0;
         Slice current = Objects.requireNonNull(slice).slice;
         if (entries.nextFingerprint <= fingerprint) {

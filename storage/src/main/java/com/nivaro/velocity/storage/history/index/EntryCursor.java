@@ -57,12 +57,9 @@ final class EntryCursor implements Closeable {
                 return Fingerprinter.END;
             }
             decodePage(nextPageIndex++, Long.MAX_VALUE);
-            if (page.nextFingerprint >= endFingerprint) {
-                page.entryCount = page.findCeilingIndex(endFingerprint);
-            }
-            entryIndex = page.findCeilingIndex(startFingerprint);
-        } while (entryIndex == page.entryCount);
-        for (int i = entryIndex; i < page.entryCount; i++) {
+        } while (page.entryCount == 0);
+        entryIndex = 0;
+        for (int i = 0; i < page.entryCount; i++) {
             page.ordinals[i] = translation.translateOrdinal(page.ordinals[i]);
         }
         return page.fingerprints[entryIndex];
@@ -94,6 +91,12 @@ final class EntryCursor implements Closeable {
 
     private void decodePage(long pageIndex, long readAheadEndIndex) throws IOException {
         PageInput source = Objects.requireNonNull(input);
-        page.decodePage(source.readPage(pageIndex, readAheadEndIndex), run.addresses(), source.getFile(), pageIndex);
+        page.decodePage(
+                source.readPage(pageIndex, readAheadEndIndex),
+                run.addresses(),
+                startFingerprint,
+                endFingerprint,
+                source.getFile(),
+                pageIndex);
     }
 }

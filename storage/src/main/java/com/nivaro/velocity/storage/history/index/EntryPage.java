@@ -21,6 +21,7 @@ final class EntryPage {
     final long[] fingerprints = new long[MAX_ENTRY_COUNT];
     final long[] ordinals = new long[MAX_ENTRY_COUNT];
     int entryCount;
+    long firstFingerprint;
     /** The first fingerprint after this page, or {@link Fingerprinter#END}. */
     long nextFingerprint;
 
@@ -64,9 +65,12 @@ final class EntryPage {
         }
     }
 
-    /** Returns false if {@code page} is no valid page of a run with these {@code addresses}. */
-    boolean tryDecode(byte[] page, AddressTable addresses) {
+    /**
+     * Decodes the entries from {@code minFingerprint} up to {@code endFingerprint}. Returns false if {@code page} is no valid page of a run with these {@code addresses}.
+     */
+    boolean tryDecode(byte[] page, AddressTable addresses, long minFingerprint, long endFingerprint) {
         long first = LittleEndian.getLong(page, 0);
+        firstFingerprint = first;
         int count = LittleEndian.getInt(page, COUNT_OFFSET) & 0xFFFF;
         int lowBits = LittleEndian.getInt(page, COUNT_OFFSET) >>> Short.SIZE;
         int ordinalBits = addresses.getOrdinalBits();
@@ -88,32 +92,40 @@ final class EntryPage {
         long maxOrdinal = addresses.getBlockCount() - 1;
         long previous = first;
         long signBits = 0;
-        for (int i = 0; i < count; i++) {
-            long fingerprint = first + (fingerprints[i] << lowBits) + getBits(page, HEADER_BITS + i * lowBits, lowBits);
-            long ordinal = getBits(page, ordinalOffset + i * ordinalBits, ordinalBits);
-            fingerprints[i] = fingerprint;
-            ordinals[i] = ordinal;
+        int index = 0;
+        long minHighBits = (minFingerprint - first) >> lowBits;
+        while (index < count && fingerprints[index] < minHighBits) {
+            index++;
+        }
+        int decodedCount = 0;
+        for (; index < count && previous < endFingerprint; index++) {
+            long fingerprint =
+                    first + (fingerprints[index] << lowBits) + getBits(page, HEADER_BITS + index * lowBits, lowBits);
+            long ordinal = getBits(page, ordinalOffset + index * ordinalBits, ordinalBits);
+            if (fingerprint >= minFingerprint && fingerprint < endFingerprint) {
+                fingerprints[decodedCount] = fingerprint;
+                ordinals[decodedCount++] = ordinal;
+            }
             signBits |= (fingerprint - previous) | (maxOrdinal - ordinal);
             previous = fingerprint;
         }
-        entryCount = count;
-        return signBits >= 0 && previous <= nextFingerprint && (count == 0 || previous < Fingerprinter.END);
+        entryCount = decodedCount;
+        return signBits >= 0 && previous <= nextFingerprint;
     }
 
-    void decodePage(byte[] page, AddressTable addresses, PageFile file, long pageIndex) throws DamagedStoreException {
+    void decodePage(
+            byte[] page,
+            AddressTable addresses,
+            long minFingerprint,
+            long endFingerprint,
+            PageFile file,
+            long pageIndex)
+            throws DamagedStoreException {
         boolean isLast = pageIndex == file.pageCount() - 1;
-        if (!tryDecode(page, addresses) || isLast != (nextFingerprint == Fingerprinter.END)) {
+        if (!tryDecode(page, addresses, minFingerprint, endFingerprint)
+                || isLast != (nextFingerprint == Fingerprinter.END)) {
             throw file.reportDamage(pageIndex, "is malformed");
         }
-    }
-
-    /** Returns the index of the first entry whose fingerprint is at least {@code fingerprint}. */
-    int findCeilingIndex(long fingerprint) {
-        int index = 0;
-        while (index < entryCount && fingerprints[index] < fingerprint) {
-            index++;
-        }
-        return index;
     }
 
     private boolean tryDecodeHighBits(byte[] page, int unaryOffset, int count) {

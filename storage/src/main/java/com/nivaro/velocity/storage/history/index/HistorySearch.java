@@ -33,9 +33,9 @@ final class HistorySearch {
         if (page.nextFingerprint < fingerprint && pageIndex < highIndex) {
             lowIndex = pageIndex + 1;
             lowFingerprint = page.nextFingerprint;
-        } else if (page.fingerprints[0] >= fingerprint && pageIndex > lowIndex) {
+        } else if (page.firstFingerprint >= fingerprint && pageIndex > lowIndex) {
             highIndex = pageIndex - 1;
-            highFingerprint = page.fingerprints[0];
+            highFingerprint = page.firstFingerprint;
         } else {
             return true;
         }

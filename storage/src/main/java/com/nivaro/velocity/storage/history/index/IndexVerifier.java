@@ -33,7 +33,7 @@ final class IndexVerifier {
             for (long pageIndex = 0; pageIndex < file.pageCount(); pageIndex++) {
                 byte[] page = input.readPage(pageIndex, Long.MAX_VALUE);
                 if (pageIndex >= filterPageCount) {
-                    entries.decodePage(page, run.addresses(), file, pageIndex);
+                    entries.decodePage(page, run.addresses(), 0, Fingerprinter.END, file, pageIndex);
                     entryCount += entries.entryCount;
                 }
             }

@@ -194,7 +194,11 @@ public final class RunBuilder implements AutoCloseable {
         int newCapacity = Math.max(MIN_CAPACITY, Math.multiplyExact(capacity, 2));
         MemorySegment grown = NativeMemory.allocateZeroed(2L * newCapacity * ENTRY_BYTES);
         if (capacity > 0) {
-            MemorySegment.copy(memory, 0, grown, 0, (long) entryCount * ENTRY_BYTES);
+            // One large copy would delay a safepoint. Both capacities are multiples of the step.
+            long stepBytes = (long) MIN_CAPACITY * ENTRY_BYTES;
+            for (long offset = 0; offset < (long) capacity * ENTRY_BYTES; offset += stepBytes) {
+                MemorySegment.copy(memory, offset, grown, offset, stepBytes);
+            }
             NativeMemory.free(memory);
         }
         memory = grown;
