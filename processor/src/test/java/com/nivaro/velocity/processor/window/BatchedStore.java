@@ -8,15 +8,18 @@ import org.jspecify.annotations.Nullable;
 
 /** A benchmark's count-and-amount store, driven in prefetched batches as a partition drives it. */
 final class BatchedStore {
-    private static final int BATCH_SIZE = 32;
-    private static final int KEY_BYTES = 9;
+    private static final int MAX_BATCH_SIZE = 4096;
+
+    /** The size of a sensitive value's hash in the {@code text} encoding. */
+    private static final int KEY_BYTES = 17;
 
     final WindowStore store;
-    private final byte[] keys = new byte[BATCH_SIZE * KEY_BYTES];
-    private final long[] times = new long[BATCH_SIZE];
-    private final long[] amounts = new long[BATCH_SIZE];
-    private final long[] hashes = new long[BATCH_SIZE];
+    private final byte[] keys = new byte[MAX_BATCH_SIZE * KEY_BYTES];
+    private final long[] times = new long[MAX_BATCH_SIZE];
+    private final long[] amounts = new long[MAX_BATCH_SIZE];
+    private final long[] hashes = new long[MAX_BATCH_SIZE];
     private final long[] values = {1, 0};
+    private final byte[] readKey = new byte[KEY_BYTES];
     private final long @Nullable [] totals;
     private int size;
 
@@ -30,24 +33,25 @@ final class BatchedStore {
         return random.nextInt(random.nextInt(200) == 0 ? 5000 : 300);
     }
 
-    /** Returns an amount below 2^20, or up to 10^12 for 0.1%. */
+    /** Returns an amount below 2^14, or up to 10^12 for 0.1%. */
     static long generateAmount(SplittableRandom random) {
-        return random.nextLong(random.nextInt(1000) == 0 ? 1_000_000_000_000L : 1 << 20);
+        return random.nextLong(random.nextInt(1000) == 0 ? 1_000_000_000_000L : 1 << 14);
     }
 
-    /** Queues an event. Applies a full batch, timing the hashing, prefetching and adding, then one sweep. */
-    void submitEvent(long key, long time, long amount, long logTime, CallTimes batchTimes, CallTimes sweepTimes) {
-        LittleEndian.putLong(keys, size * KEY_BYTES + 1, key);
+    void queueEvent(long key, long time, long amount) {
+        writeKey(key, keys, size * KEY_BYTES);
         times[size] = time;
         amounts[size++] = amount;
-        if (size == BATCH_SIZE) {
-            long startNanos = System.nanoTime();
-            applyBatch(logTime);
-            startNanos = batchTimes.recordCall(startNanos);
-            store.sweep(logTime);
-            sweepTimes.recordCall(startNanos);
-            size = 0;
+    }
+
+    /** Applies the queued events as one log entry, timing the hashing, prefetching and adding. */
+    void applyEvents(long logTime, CallTimes entryTimes) {
+        long startNanos = System.nanoTime();
+        for (int start = 0; start < size; start += WindowStore.MAX_PREFETCH_COUNT) {
+            applyGroup(start, Math.min(size, start + WindowStore.MAX_PREFETCH_COUNT), logTime);
         }
+        entryTimes.recordCall(startNanos);
+        size = 0;
     }
 
     void sweepFully(long logTime, CallTimes sweepTimes) {
@@ -58,18 +62,24 @@ final class BatchedStore {
         }
     }
 
-    void readKey(long key, long asOf, long[] result) {
-        byte[] array = new byte[KEY_BYTES];
-        LittleEndian.putLong(array, 1, key);
-        store.read(store.hashKey(array, 0, KEY_BYTES), array, 0, KEY_BYTES, asOf, result);
+    void readKey(long key, long asOf, long[] result, CallTimes readTimes) {
+        writeKey(key, readKey, 0);
+        long startNanos = System.nanoTime();
+        store.read(store.hashKey(readKey, 0, KEY_BYTES), readKey, 0, KEY_BYTES, asOf, result);
+        readTimes.recordCall(startNanos);
     }
 
-    private void applyBatch(long logTime) {
-        for (int index = 0; index < BATCH_SIZE; index++) {
+    private static void writeKey(long key, byte[] array, int offset) {
+        LittleEndian.putLong(array, offset + 1, key);
+        LittleEndian.putLong(array, offset + 1 + Long.BYTES, key * 0x9E37_79B9_7F4A_7C15L);
+    }
+
+    private void applyGroup(int start, int end, long logTime) {
+        for (int index = start; index < end; index++) {
             hashes[index] = store.hashKey(keys, index * KEY_BYTES, KEY_BYTES);
             store.prefetch(hashes[index]);
         }
-        for (int index = 0; index < BATCH_SIZE; index++) {
+        for (int index = start; index < end; index++) {
             values[1] = amounts[index];
             store.add(hashes[index], keys, index * KEY_BYTES, KEY_BYTES, times[index], values, logTime, totals);
         }

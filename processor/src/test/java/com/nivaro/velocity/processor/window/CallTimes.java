@@ -22,6 +22,10 @@ final class CallTimes {
         return nowNanos;
     }
 
+    long getTotalNanos() {
+        return totalNanos;
+    }
+
     String formatSummary(long eventCount) {
         return String.format(
                 Locale.ROOT,

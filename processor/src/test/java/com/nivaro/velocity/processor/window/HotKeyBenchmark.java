@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 /** One dense key per scenario, in simulated time. The command and results are in {@code journal/windows.md}. */
 final class HotKeyBenchmark {
     private static final int READ_COUNT = 1_000_000;
+    private static final int BATCH_SIZE = 32;
 
     private HotKeyBenchmark() {}
 
@@ -36,7 +37,11 @@ final class HotKeyBenchmark {
                         ? random.nextLong(windowMillis)
                         : BatchedStore.generateLateness(random);
                 long amount = BatchedStore.generateAmount(random);
-                batched.submitEvent(1, logTime - lateness, amount, logTime, batchTimes, sweepTimes);
+                batched.queueEvent(1, logTime - lateness, amount);
+                if (eventCount % BATCH_SIZE == 0) {
+                    batched.applyEvents(logTime, batchTimes);
+                    batched.sweepFully(logTime, sweepTimes);
+                }
             }
         }
         System.out.printf("%s: %.1f MB%n", name, batched.store.getAllocatedBytes() / 1e6);
@@ -45,9 +50,7 @@ final class HotKeyBenchmark {
         var readTimes = new CallTimes();
         long[] totals = new long[4];
         for (int count = 0; count < READ_COUNT; count++) {
-            long startNanos = System.nanoTime();
-            batched.readKey(1, logTime + random.nextLong(windowMillis), totals);
-            readTimes.recordCall(startNanos);
+            batched.readKey(1, logTime + random.nextLong(windowMillis), totals, readTimes);
         }
         System.out.println("  idle read " + readTimes.formatSummary(READ_COUNT));
 
