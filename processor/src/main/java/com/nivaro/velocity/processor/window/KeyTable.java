@@ -1,19 +1,25 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.KeySlot.getHash;
-import static com.nivaro.velocity.processor.window.KeySlot.getTag;
+import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
+import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
+import static com.nivaro.velocity.processor.window.KeyBucket.EMPTY_TAG;
+import static com.nivaro.velocity.processor.window.KeyBucket.encodeTag;
+import static com.nivaro.velocity.processor.window.KeyBucket.getSlot;
+import static com.nivaro.velocity.processor.window.KeyBucket.getTag;
+import static com.nivaro.velocity.processor.window.KeyBucket.matchTags;
 import static com.nivaro.velocity.processor.window.SegmentDirectory.getPosition;
 
-import com.nivaro.velocity.processor.window.tree.BlockCache;
+import com.nivaro.velocity.processor.window.tree.KeyRecord;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import com.nivaro.velocity.processor.window.tree.SlotContents;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Maps keys to {@code EntrySequence} addresses by extendible hashing, so that growing or shrinking rehashes at most two
- * segments of 64 KiB. A hash's position selects the segment, and its mixed bits start linear probing within it. An
- * address is valid until the next insertion or sweep.
+ * Maps keys to the slots of their {@link KeyRecord}s by extendible hashing, so that growing or shrinking rehashes at most
+ * two segments of 64 KiB. A tag's position selects the segment, and its mixed bits start linear probing among the
+ * segment's {@link KeyBucket}s. A slot's address is valid until the next insertion or sweep.
  */
 final class KeyTable {
     static final long NOT_FOUND = 0;
@@ -24,12 +30,8 @@ final class KeyTable {
     /** Freeing a key's block can take several cache misses, so a sweep stops soon after this many keys. */
     private static final int REMOVALS_PER_SWEEP = 128;
 
-    /** Two cache lines, or rarely three, which cover most probe sequences. */
-    private static final int PREFETCHED_BYTES = 2 * KeySlot.BYTES;
-
     private final SlabAllocator allocator;
-    private final BlockCache blocks;
-    private final SlotContents sequences;
+    private final SlotContents contents;
 
     /** Has no segment while there is no key. */
     private final SegmentDirectory directory;
@@ -37,15 +39,11 @@ final class KeyTable {
     /** Common to all segments; less than the maximum only while there is one. */
     private int segmentBytes;
 
-    /** The number of whole slots in {@link #segmentBytes}. */
-    private int slotCount;
-
     private long keyCount;
 
-    KeyTable(SlabAllocator allocator, BlockCache blocks, SlotContents sequences) {
+    KeyTable(SlabAllocator allocator, SlotContents contents) {
         this.allocator = allocator;
-        this.blocks = blocks;
-        this.sequences = sequences;
+        this.contents = contents;
         directory = new SegmentDirectory(allocator);
     }
 
@@ -53,60 +51,60 @@ final class KeyTable {
         return keyCount;
     }
 
-    void prefetchSlots(int[] hashes, int hashCount, Prefetcher prefetcher) {
+    void prefetchBuckets(int[] hashes, int hashCount, Prefetcher prefetcher) {
         if (keyCount == 0) {
             return;
         }
         for (int index = 0; index < hashCount; index++) {
-            int homeOffset = Math.min(getHomeOffset(hashes[index]), getEndOffset() - PREFETCHED_BYTES);
-            prefetcher.queueRange(directory.getAddress(getPosition(hashes[index])) + homeOffset, PREFETCHED_BYTES);
+            int tag = encodeTag(hashes[index]);
+            long bucket = directory.getAddress(getPosition(tag)) + getHomeOffset(tag);
+            prefetcher.queueWord(bucket);
+            prefetcher.queueWord(bucket + KeyBucket.BYTES / 2);
         }
     }
 
     /** Returns the first slot that has this hash, or {@link #NOT_FOUND}. */
     long findSlotByHash(int hash) {
+        return findSlot(hash, null, 0, 0);
+    }
+
+    /** Returns the slot of a key, or {@link #NOT_FOUND}. A null {@code array} matches every key that has the hash. */
+    long findSlot(int hash, byte @Nullable [] array, int keyOffset, int length) {
         if (keyCount == 0) {
             return NOT_FOUND;
         }
-        long segment = directory.getAddress(getPosition(hash));
-        for (int offset = getHomeOffset(hash); getTag(segment + offset) != 0; offset = getNextOffset(offset)) {
-            if (getHash(getTag(segment + offset)) == hash) {
-                return segment + offset;
+        int tag = encodeTag(hash);
+        long segment = directory.getAddress(getPosition(tag));
+        int homeOffset = getHomeOffset(tag);
+        int offset = homeOffset;
+        do {
+            long bucket = segment + offset;
+            for (int matches = matchTags(bucket, tag); matches != 0; matches &= matches - 1) {
+                long slot = getSlot(bucket, Integer.numberOfTrailingZeros(matches));
+                if (array == null || KeyRecord.hasKey(slot, array, keyOffset, length)) {
+                    return slot;
+                }
             }
-        }
+            if (!KeyBucket.hasOverflow(bucket)) {
+                break;
+            }
+            offset = getNextOffset(offset);
+        } while (offset != homeOffset);
         return NOT_FOUND;
     }
 
-    long findSequence(int hash, byte[] array, int keyOffset, int length) {
+    /** Returns a slot for an absent key. The caller must create its record. */
+    long insertSlot(int hash) {
         if (keyCount == 0) {
-            return NOT_FOUND;
-        }
-        long expectedTag = KeySlot.encodeTag(hash, array, keyOffset, length);
-        long segment = directory.getAddress(getPosition(hash));
-        for (int offset = getHomeOffset(hash); ; offset = getNextOffset(offset)) {
-            long tag = getTag(segment + offset);
-            if (tag == expectedTag && KeySlot.hasKey(segment + offset, array, keyOffset, length)) {
-                return segment + offset + KeySlot.SEQUENCE_OFFSET;
-            }
-            if (tag == 0) {
-                return NOT_FOUND;
-            }
-        }
-    }
-
-    /** Inserts an absent key and returns its uninitialized sequence. */
-    long insertKey(int hash, byte[] array, int keyOffset, int length) {
-        if (keyCount == 0) {
-            setSegmentBytes(MIN_SEGMENT_BYTES);
+            segmentBytes = MIN_SEGMENT_BYTES;
             directory.installSegment(0, 0, segmentBytes);
         }
-        while (directory.getKeyCount(getPosition(hash)) >= getMaxKeysPerSegment()) {
-            growSegment(directory.getFirstPosition(getPosition(hash)));
+        int tag = encodeTag(hash);
+        while (directory.getKeyCount(getPosition(tag)) >= getMaxKeysPerSegment()) {
+            growSegment(directory.getFirstPosition(getPosition(tag)));
         }
-        long slot = claimSlot(hash);
-        KeySlot.storeKey(slot, KeySlot.encodeTag(hash, array, keyOffset, length), array, keyOffset, length, blocks);
         keyCount++;
-        return slot + KeySlot.SEQUENCE_OFFSET;
+        return claimSlot(tag);
     }
 
     /**
@@ -117,13 +115,12 @@ final class KeyTable {
         long endPosition = directory.getFirstPosition(position) + directory.getPositionCount(position);
         long address = directory.getAddress(position);
         int removedCount = 0;
-        for (int offset = 0; offset < getEndOffset() && removedCount < REMOVALS_PER_SWEEP; offset += KeySlot.BYTES) {
-            long slot = address + offset;
-            while (KeySlot.isExpired(slot, cutoff)) {
-                sequences.freeEntries(slot + KeySlot.SEQUENCE_OFFSET);
-                KeySlot.freeKey(slot, blocks);
-                removeSlot(address, offset);
-                removedCount++;
+        for (int offset = 0; offset < segmentBytes && removedCount < REMOVALS_PER_SWEEP; offset += KeyBucket.BYTES) {
+            for (int index = 0; index < KeyBucket.SLOT_COUNT; index++) {
+                if (KeyBucket.isExpired(address + offset, index, cutoff)) {
+                    removeKey(address, offset, index);
+                    removedCount++;
+                }
             }
         }
         directory.addKeyCount(position, -removedCount);
@@ -138,74 +135,67 @@ final class KeyTable {
         return endPosition;
     }
 
-    /** Writes the keys of the segment that covers {@code position}, and returns the position after that segment. */
+    /**
+     * Writes the {@code i32} hash and the sized key of each slot of the segment that covers {@code position}, and returns
+     * the position after that segment.
+     */
     long copySegmentKeys(long position, ByteWriter writer) {
         if (keyCount == 0) {
             return SegmentDirectory.POSITION_COUNT;
         }
         long address = directory.getAddress(position);
-        for (long slot = address; slot < address + getEndOffset(); slot += KeySlot.BYTES) {
-            if (getTag(slot) != 0) {
-                KeySlot.writeKey(slot, writer);
+        for (long bucket = address; bucket < address + segmentBytes; bucket += KeyBucket.BYTES) {
+            for (int index = 0; index < KeyBucket.SLOT_COUNT; index++) {
+                if (getTag(bucket, index) != EMPTY_TAG) {
+                    KeyRecord.writeKey(getSlot(bucket, index), writer.writeInt(getTag(bucket, index)));
+                }
             }
         }
         return directory.getFirstPosition(position) + directory.getPositionCount(position);
     }
 
-    private void setSegmentBytes(int byteCount) {
-        segmentBytes = byteCount;
-        slotCount = byteCount / KeySlot.BYTES;
-    }
-
-    private int getEndOffset() {
-        return slotCount * KeySlot.BYTES;
-    }
-
     private int getMaxKeysPerSegment() {
-        return slotCount * 3 / 4;
+        return segmentBytes / KeyBucket.BYTES * KeyBucket.SLOT_COUNT * 4 / 5;
     }
 
-    /** The keys of a segment share the high bits of their hashes, so a multiplication moves the low bits up. */
-    private int getHomeOffset(int hash) {
-        return (int) ((Integer.toUnsignedLong(hash * 0x9E3779B9) * slotCount) >>> Integer.SIZE) * KeySlot.BYTES;
+    /** The keys of a segment share the high bits of their tags, so a multiplication moves the low bits up. */
+    private int getHomeOffset(int tag) {
+        return (int) ((Integer.toUnsignedLong(tag * 0x9E3779B9) * segmentBytes) >>> Integer.SIZE) & -KeyBucket.BYTES;
     }
 
     private int getNextOffset(int offset) {
-        return offset + KeySlot.BYTES == getEndOffset() ? 0 : offset + KeySlot.BYTES;
+        return (offset + KeyBucket.BYTES) & (segmentBytes - 1);
     }
 
-    private int getProbeDistance(int fromOffset, int toOffset) {
-        return toOffset >= fromOffset ? toOffset - fromOffset : toOffset - fromOffset + getEndOffset();
-    }
-
-    private long claimSlot(int hash) {
-        long position = getPosition(hash);
-        long address = directory.getAddress(position);
-        int offset = getHomeOffset(hash);
-        while (getTag(address + offset) != 0) {
-            offset = getNextOffset(offset);
+    private long claimSlot(int tag) {
+        long position = getPosition(tag);
+        long segment = directory.getAddress(position);
+        int offset = getHomeOffset(tag);
+        for (; matchTags(segment + offset, EMPTY_TAG) == 0; offset = getNextOffset(offset)) {
+            KeyBucket.addOverflow(segment + offset, 1);
         }
+        int index = Integer.numberOfTrailingZeros(matchTags(segment + offset, EMPTY_TAG));
+        KeyBucket.setTag(segment + offset, index, tag);
         directory.addKeyCount(position, 1);
-        return address + offset;
+        return getSlot(segment + offset, index);
     }
 
-    /** Deletes by backward shift, which leaves no tombstone. */
-    private void removeSlot(long address, int emptyOffset) {
-        KeySlot.clearSlot(address + emptyOffset);
-        for (int offset = getNextOffset(emptyOffset); getTag(address + offset) != 0; offset = getNextOffset(offset)) {
-            int homeOffset = getHomeOffset(getHash(getTag(address + offset)));
-            if (getProbeDistance(homeOffset, offset) >= getProbeDistance(emptyOffset, offset)) {
-                KeySlot.moveSlot(address + offset, address + emptyOffset);
-                emptyOffset = offset;
-            }
+    private void removeKey(long segment, int bucketOffset, int index) {
+        long bucket = segment + bucketOffset;
+        contents.freeEntries(getSlot(bucket, index));
+        for (int offset = getHomeOffset(getTag(bucket, index));
+                offset != bucketOffset;
+                offset = getNextOffset(offset)) {
+            KeyBucket.addOverflow(segment + offset, -1);
         }
+        KeyBucket.setTag(bucket, index, EMPTY_TAG);
     }
 
     private void growSegment(long firstPosition) {
         long handle = directory.getHandle(firstPosition);
-        int previousBytes = getEndOffset();
+        int previousBytes = segmentBytes;
         if (segmentBytes < MAX_SEGMENT_BYTES) {
-            setSegmentBytes(2 * segmentBytes);
+            segmentBytes *= 2;
             directory.installSegment(0, 0, segmentBytes);
         } else {
             int depth = directory.getDepth(firstPosition) + 1;
@@ -228,16 +218,20 @@ final class KeyTable {
         long handle = directory.getHandle(firstPosition);
         long siblingHandle = directory.getHandle(siblingPosition);
         directory.installSegment(Math.min(firstPosition, siblingPosition), depth - 1, segmentBytes);
-        rehashSegment(handle, getEndOffset());
-        rehashSegment(siblingHandle, getEndOffset());
+        rehashSegment(handle, segmentBytes);
+        rehashSegment(siblingHandle, segmentBytes);
     }
 
     /** Moves the keys of a segment that has left the directory to its replacements, and frees it. */
     private void rehashSegment(long handle, int byteCount) {
         long address = SlabAllocator.getAddress(handle);
-        for (long slot = address; slot < address + byteCount; slot += KeySlot.BYTES) {
-            if (getTag(slot) != 0) {
-                KeySlot.moveSlot(slot, claimSlot(getHash(getTag(slot))));
+        for (long bucket = address; bucket < address + byteCount; bucket += KeyBucket.BYTES) {
+            for (int index = 0; index < KeyBucket.SLOT_COUNT; index++) {
+                if (getTag(bucket, index) != EMPTY_TAG) {
+                    long slot = claimSlot(getTag(bucket, index));
+                    putLong(slot, getLong(getSlot(bucket, index)));
+                    putLong(slot + Long.BYTES, getLong(getSlot(bucket, index) + Long.BYTES));
+                }
             }
         }
         allocator.freeBlock(handle);

@@ -6,8 +6,7 @@ import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
 import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
 import com.nivaro.velocity.processor.window.tree.BlockCache;
-import com.nivaro.velocity.processor.window.tree.Descriptor;
-import com.nivaro.velocity.processor.window.tree.EntrySequence;
+import com.nivaro.velocity.processor.window.tree.KeyRecord;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import com.nivaro.velocity.processor.window.tree.SlotContents;
@@ -15,20 +14,20 @@ import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import java.util.function.LongConsumer;
 
 /**
- * Maps keys to trees of {@link SortedEntries}. One key is open at a time. A slot holds a {@link Descriptor} and the
- * root's handle. If the only entry is (newest time, x, 0), as for most keys, it holds x and the key needs no block.
+ * Maps keys to trees of {@link SortedEntries}. One key is open at a time. The content of its {@link KeyRecord} is the
+ * root's handle. If the only entry is (newest time, x, 0), as for most keys, the content is x and the key needs no node.
  */
 final class TreeTable implements SlotContents {
-    private static final int CONTENT_OFFSET = Long.BYTES;
-    private static final int KIND_TREE = 0;
-    private static final int KIND_INLINE = 1;
+    private static final int STATE_TREE = 0;
+    private static final int STATE_INLINE = 1;
 
     private final int entryLongs;
     private final SortedEntries entries;
+    private final BlockCache blocks;
     private final KeyTable keys;
     private final TableSweeper sweeper;
     private final long[] inlineEntry = new long[3];
-    private long openSequence;
+    private long openSlot;
 
     TreeTable(
             SortedEntries.Layout layout,
@@ -36,9 +35,10 @@ final class TreeTable implements SlotContents {
             SlabAllocator allocator,
             BlockCache blocks,
             LongConsumer entryReleaser) {
+        this.blocks = blocks;
         entryLongs = layout.entryLongs();
         entries = new SortedEntries(layout, blocks, entryReleaser);
-        keys = new KeyTable(allocator, blocks, this);
+        keys = new KeyTable(allocator, this);
         sweeper = new TableSweeper(keys, this, blocks, window.getTypicalLengthMillis());
     }
 
@@ -53,13 +53,13 @@ final class TreeTable implements SlotContents {
 
     /** Opens a key for reading if it has an entry after {@code cutoff}; the caller then calls {@link #closeUnchanged}. */
     boolean tryOpenKey(WindowKey key, long cutoff) {
-        openSequence = keys.findSequence(key.hash, key.array, key.offset, key.length);
-        if (openSequence == KeyTable.NOT_FOUND || EntrySequence.getNewestEventTime(openSequence) <= cutoff) {
+        openSlot = keys.findSlot(key.hash, key.array, key.offset, key.length);
+        if (openSlot == KeyTable.NOT_FOUND || KeyRecord.getNewestTime(openSlot) <= cutoff) {
             return false;
         }
-        long content = getLong(openSequence + CONTENT_OFFSET);
-        if (isInline(openSequence)) {
-            inlineEntry[0] = EntrySequence.getNewestEventTime(openSequence);
+        long content = getLong(KeyRecord.getLastWord(openSlot));
+        if (isInline(openSlot)) {
+            inlineEntry[0] = KeyRecord.getNewestTime(openSlot);
             inlineEntry[1] = content;
             entries.selectTree(NONE);
             entries.putEntry(inlineEntry);
@@ -70,7 +70,7 @@ final class TreeTable implements SlotContents {
     }
 
     void closeUnchanged() {
-        if (isInline(openSequence)) {
+        if (isInline(openSlot)) {
             entries.freeTree(entries.getRoot());
         }
     }
@@ -80,10 +80,11 @@ final class TreeTable implements SlotContents {
         if (tryOpenKey(key, cutoff)) {
             return;
         }
-        if (openSequence == KeyTable.NOT_FOUND) {
-            openSequence = keys.insertKey(key.hash, key.array, key.offset, key.length);
+        if (openSlot == KeyTable.NOT_FOUND) {
+            openSlot = keys.insertSlot(key.hash);
+            KeyRecord.createRecord(openSlot, key.array, key.offset, key.length, Long.BYTES, blocks);
         } else {
-            freeEntries(openSequence);
+            freeTree(openSlot);
         }
         entries.selectTree(NONE);
     }
@@ -91,30 +92,35 @@ final class TreeTable implements SlotContents {
     /** Stores the open key, which must have an entry. It expires with {@code newestTime}. */
     void closeChanged(long newestTime) {
         long content = entries.getRoot();
-        int kind = KIND_TREE;
+        int state = STATE_TREE;
         if (entries.hasOneEntry()) {
             long entry = entries.findFloor(Long.MAX_VALUE);
             if (getWord(entry, 0) == newestTime && (entryLongs == 2 || getWord(entry, 2) == 0)) {
-                kind = KIND_INLINE;
+                state = STATE_INLINE;
                 content = getWord(entry, 1);
                 entries.freeTree(entries.getRoot());
             }
         }
-        putLong(openSequence, Descriptor.encodeDescriptor(newestTime, kind, 0));
-        putLong(openSequence + CONTENT_OFFSET, content);
+        KeyRecord.setState(openSlot, newestTime, state);
+        putLong(KeyRecord.getLastWord(openSlot), content);
     }
 
-    /** Queues the long keys and the roots of the keys with these hashes, whose slots should be in the cache. */
-    void prefetchBlocks(int[] hashes, int hashCount, Prefetcher prefetcher) {
+    /** Queues the records of the keys with these hashes, whose buckets should be in the cache. */
+    void prefetchRecords(int[] hashes, int hashCount, Prefetcher prefetcher) {
         for (int index = 0; index < hashCount; index++) {
             long slot = keys.findSlotByHash(hashes[index]);
-            if (slot == KeyTable.NOT_FOUND) {
-                continue;
+            if (slot != KeyTable.NOT_FOUND) {
+                prefetcher.queueRange(KeyRecord.getStart(slot), KeyRecord.getByteCount(slot));
             }
-            KeySlot.prefetchKey(slot, prefetcher);
-            long sequence = slot + KeySlot.SEQUENCE_OFFSET;
-            if (!isInline(sequence)) {
-                prefetcher.queueRange(SlabAllocator.getAddress(getLong(sequence + CONTENT_OFFSET)), 4 * Long.BYTES);
+        }
+    }
+
+    /** Queues the roots of the keys with these hashes, whose records should be in the cache. */
+    void prefetchRoots(int[] hashes, int hashCount, Prefetcher prefetcher) {
+        for (int index = 0; index < hashCount; index++) {
+            long slot = keys.findSlotByHash(hashes[index]);
+            if (slot != KeyTable.NOT_FOUND && !isInline(slot)) {
+                prefetcher.queueRange(SlabAllocator.getAddress(getLong(KeyRecord.getLastWord(slot))), 4 * Long.BYTES);
             }
         }
     }
@@ -124,10 +130,9 @@ final class TreeTable implements SlotContents {
     }
 
     @Override
-    public void freeEntries(long sequence) {
-        if (!isInline(sequence)) {
-            entries.freeTree(getLong(sequence + CONTENT_OFFSET));
-        }
+    public void freeEntries(long slot) {
+        freeTree(slot);
+        KeyRecord.freeRecord(slot, blocks);
     }
 
     @Override
@@ -135,7 +140,13 @@ final class TreeTable implements SlotContents {
         return entries.freeDetachedNodes(maxNodeCount);
     }
 
-    private static boolean isInline(long sequence) {
-        return Descriptor.getKind(getLong(sequence)) == KIND_INLINE;
+    private void freeTree(long slot) {
+        if (!isInline(slot)) {
+            entries.freeTree(getLong(KeyRecord.getLastWord(slot)));
+        }
+    }
+
+    private static boolean isInline(long slot) {
+        return KeyRecord.getState(slot) == STATE_INLINE;
     }
 }

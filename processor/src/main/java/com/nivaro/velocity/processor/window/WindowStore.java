@@ -45,7 +45,7 @@ public final class WindowStore implements AutoCloseable {
     /** The store also prefetches, sweeps, measures and closes {@code aggregateTables}, which have the same keys. */
     public WindowStore(List<WindowSpec> windows, List<AggregateTable> aggregateTables, long hashSeed) {
         otherTables = aggregateTables.toArray(AggregateTable[]::new);
-        hasher = Hashing.komihash5_0(hashSeed);
+        hasher = Hashing.polymurHash2_0(0, hashSeed);
         tables = new WindowTable[windows.size()];
         int firstColumn = 0;
         for (int index = 0; index < tables.length; index++) {
@@ -121,19 +121,21 @@ public final class WindowStore implements AutoCloseable {
             Arrays.fill(totals, 0, 2 * columnCount, 0);
         }
         for (WindowTable table : tables) {
-            long sequence = table.addEvent((int) hash, array, offset, length, eventTime, values, logTime);
+            long slot = table.addEvent((int) hash, array, offset, length, eventTime, values, logTime);
             if (totals != null) {
-                table.sumEntries(sequence, logTime, totals);
+                table.sumEntries(slot, logTime, totals);
             }
         }
     }
 
     /** Writes a key's totals at {@code asOf}, which is at least every {@code logTime} so far. Changes no state. */
     public void read(long hash, byte[] array, int offset, int length, long asOf, long[] totals) {
+        // Even for one key, this overlaps the cache misses of its tables and of the lines of a record.
+        prefetch(hash);
         beginAccess(true, asOf);
         Arrays.fill(totals, 0, 2 * columnCount, 0);
         for (WindowTable table : tables) {
-            table.sumEntries(table.getKeys().findSequence((int) hash, array, offset, length), asOf, totals);
+            table.sumEntries(table.getKeys().findSlot((int) hash, array, offset, length), asOf, totals);
         }
     }
 
@@ -196,19 +198,23 @@ public final class WindowStore implements AutoCloseable {
 
     private void loadAnnouncedKeys(boolean includesSum, long asOf) {
         for (WindowTable table : tables) {
-            table.getKeys().prefetchSlots(prefetchHashes, prefetchCount, prefetcher);
+            table.getKeys().prefetchBuckets(prefetchHashes, prefetchCount, prefetcher);
         }
         for (AggregateTable table : otherTables) {
-            table.trees.getKeys().prefetchSlots(prefetchHashes, prefetchCount, prefetcher);
+            table.trees.getKeys().prefetchBuckets(prefetchHashes, prefetchCount, prefetcher);
         }
         prefetcher.drainQueue();
-        for (WindowTable table : tables) {
-            table.prefetchBlocks(prefetchHashes, prefetchCount, includesSum, asOf, prefetcher);
-        }
         for (AggregateTable table : otherTables) {
-            table.trees.prefetchBlocks(prefetchHashes, prefetchCount, prefetcher);
-            prefetcher.drainQueue();
+            table.trees.prefetchRecords(prefetchHashes, prefetchCount, prefetcher);
         }
+        for (WindowTable table : tables) {
+            table.prefetchRecords(prefetchHashes, prefetchCount, includesSum, asOf, prefetcher);
+        }
+        prefetcher.drainQueue();
+        for (AggregateTable table : otherTables) {
+            table.trees.prefetchRoots(prefetchHashes, prefetchCount, prefetcher);
+        }
+        prefetcher.drainQueue();
         prefetchCount = 0;
         addsNeedTotals = false;
     }

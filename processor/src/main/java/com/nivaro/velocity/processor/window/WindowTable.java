@@ -3,7 +3,7 @@ package com.nivaro.velocity.processor.window;
 import com.nivaro.velocity.processor.window.tree.BlockCache;
 import com.nivaro.velocity.processor.window.tree.Descriptor;
 import com.nivaro.velocity.processor.window.tree.EntryCodec;
-import com.nivaro.velocity.processor.window.tree.EntrySequence;
+import com.nivaro.velocity.processor.window.tree.EntryRings;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import com.nivaro.velocity.processor.window.tree.WindowSpec;
@@ -16,7 +16,7 @@ final class WindowTable implements AutoCloseable {
     private final int columnCount;
     private final SlabAllocator allocator = new SlabAllocator();
     private final BlockCache blocks = new BlockCache(allocator);
-    private final EntrySequence sequences;
+    private final EntryRings rings;
     private final KeyTable keys;
     private final TableSweeper sweeper;
     private final TableClock clock;
@@ -27,9 +27,9 @@ final class WindowTable implements AutoCloseable {
         windowMillis = window.windowMillis();
         columnCount = window.columnCount();
         clock = new TableClock(new TimeWindow.Sliding(windowMillis, 1));
-        sequences = new EntrySequence(new EntryCodec(window), blocks);
-        keys = new KeyTable(allocator, blocks, sequences);
-        sweeper = new TableSweeper(keys, sequences, blocks, windowMillis);
+        rings = new EntryRings(new EntryCodec(window), blocks);
+        keys = new KeyTable(allocator, rings);
+        sweeper = new TableSweeper(keys, rings, blocks, windowMillis);
     }
 
     boolean hasAnyColumn(BitSet columns) {
@@ -44,41 +44,44 @@ final class WindowTable implements AutoCloseable {
         return keys;
     }
 
-    /** Loads the blocks of the keys with these hashes, whose slots should be in the cache. */
-    void prefetchBlocks(int[] hashes, int hashCount, boolean includesSum, long asOf, Prefetcher prefetcher) {
+    /** Loads the records of the keys with these hashes, whose buckets should be in the cache. */
+    void prefetchRecords(int[] hashes, int hashCount, boolean includesSum, long asOf, Prefetcher prefetcher) {
+        int absentCount = 0;
         for (int index = 0; index < hashCount; index++) {
             long slot = keys.findSlotByHash(hashes[index]);
-            if (slot != KeyTable.NOT_FOUND) {
-                KeySlot.prefetchKey(slot, prefetcher);
-                sequences.prefetchEntries(slot + KeySlot.SEQUENCE_OFFSET, includesSum, prefetcher);
+            if (slot == KeyTable.NOT_FOUND) {
+                absentCount++;
+            } else {
+                rings.prefetchEntries(slot, hashes[index], asOf, includesSum, prefetcher);
             }
         }
-        sequences.completePrefetch(getCutoff(asOf), prefetcher);
+        rings.prefetchNewRings(absentCount, prefetcher);
+        rings.completePrefetch(getCutoff(asOf), prefetcher);
     }
 
     long getAllocatedBytes() {
         return allocator.getAllocatedBytes();
     }
 
-    /** Returns the key's sequence, or {@link KeyTable#NOT_FOUND} if the key is absent and the event has expired. */
+    /** Returns the key's slot, or {@link KeyTable#NOT_FOUND} if the key is absent and the event has expired. */
     long addEvent(int hash, byte[] array, int offset, int length, long eventTime, long[] values, long logTime) {
         clock.addEventTime(eventTime);
         long cutoff = getCutoff(logTime);
-        long sequence = keys.findSequence(hash, array, offset, length);
+        long slot = keys.findSlot(hash, array, offset, length);
         if (eventTime > cutoff) {
-            if (sequence == KeyTable.NOT_FOUND) {
-                sequence = keys.insertKey(hash, array, offset, length);
-                EntrySequence.initializeSequence(sequence, eventTime);
+            if (slot == KeyTable.NOT_FOUND) {
+                slot = keys.insertSlot(hash);
+                rings.createRing(slot, array, offset, length, eventTime);
             }
-            sequences.addEvent(sequence, eventTime, values, firstColumn, cutoff);
+            rings.addEvent(slot, hash, eventTime, values, firstColumn, cutoff);
         }
-        return sequence;
+        return slot;
     }
 
-    /** Adds a sequence's totals at {@code asOf} to this window's columns of {@code totals}. */
-    void sumEntries(long sequence, long asOf, long[] totals) {
-        if (sequence != KeyTable.NOT_FOUND) {
-            sequences.sumEntries(sequence, getCutoff(asOf), totals, 2 * firstColumn);
+    /** Adds a key's totals at {@code asOf} to this window's columns of {@code totals}. */
+    void sumEntries(long slot, long asOf, long[] totals) {
+        if (slot != KeyTable.NOT_FOUND) {
+            rings.sumEntries(slot, getCutoff(asOf), totals, 2 * firstColumn);
         }
     }
 

@@ -144,6 +144,9 @@ final class SteadyStateBenchmark {
                 .mapToLong(each -> each.store.getAllocatedBytes())
                 .sum();
         return String.format(
-                Locale.ROOT, "%.1fM keys in %.2f GiB", scale * (double) keyCount / 1e6, scale * (double) bytes / (1 << 30));
+                Locale.ROOT,
+                "%.1fM keys in %.2f GiB",
+                scale * (double) keyCount / 1e6,
+                scale * (double) bytes / (1 << 30));
     }
 }

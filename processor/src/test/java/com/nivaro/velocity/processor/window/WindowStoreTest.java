@@ -113,7 +113,7 @@ class WindowStoreTest {
         try (var checked = new CheckedStore(WINDOW)) {
             assertThat(checked.store.getAllocatedBytes()).isZero();
             checked.addEvent("key", START_TIME, START_TIME, true, 1, 2);
-            assertThat(checked.store.getAllocatedBytes()).isEqualTo(1024);
+            assertThat(checked.store.getAllocatedBytes()).isEqualTo(2048);
         }
     }
 

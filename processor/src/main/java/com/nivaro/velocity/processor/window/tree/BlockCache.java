@@ -29,6 +29,14 @@ public final class BlockCache {
         return handles[sizeClass][--handleCounts[sizeClass]];
     }
 
+    /** Queues the cached blocks that the next {@code blockCount} allocations of {@code byteCount} will return. */
+    public void prefetchBlocks(int byteCount, int blockCount, Prefetcher prefetcher) {
+        int sizeClass = SlabAllocator.getSizeClass(byteCount);
+        for (int index = Math.max(0, handleCounts[sizeClass] - blockCount); index < handleCounts[sizeClass]; index++) {
+            prefetcher.queueWord(SlabAllocator.getAddress(handles[sizeClass][index]));
+        }
+    }
+
     /** {@code byteCount} is the requested or the usable size of the block. */
     public void freeBlock(long handle, int byteCount) {
         int sizeClass = SlabAllocator.getSizeClass(byteCount);

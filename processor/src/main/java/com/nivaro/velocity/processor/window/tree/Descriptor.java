@@ -1,14 +1,12 @@
 package com.nivaro.velocity.processor.window.tree;
 
 /**
- * Describes a block of entries or a tree node in the 64 bits that precede its handle, so that expiry and routing do
- * not have to load the block.
+ * Describes a node of an {@link EntryTree} in the 64 bits that precede its handle, so that expiry and routing do
+ * not have to load the node.
  *
  * <pre>
- * | newest time: 48 | kind: 8 | item count: 8 |
+ * | newest time: 48 | height: 8 | item count: 8 |
  * </pre>
- *
- * The kind is the height of a tree node, or the capacity of a sequence's buffer.
  */
 public final class Descriptor {
     public static final long MIN_TIME = -(1L << 47);
@@ -16,15 +14,15 @@ public final class Descriptor {
 
     private Descriptor() {}
 
-    public static long encodeDescriptor(long newestTime, int kind, int itemCount) {
-        return newestTime << 16 | (long) kind << 8 | itemCount;
+    static long encodeDescriptor(long newestTime, int height, int itemCount) {
+        return newestTime << 16 | (long) height << 8 | itemCount;
     }
 
     static long getNewestTime(long descriptor) {
         return descriptor >> 16;
     }
 
-    public static int getKind(long descriptor) {
+    static int getHeight(long descriptor) {
         return (int) descriptor >>> 8 & 0xFF;
     }
 

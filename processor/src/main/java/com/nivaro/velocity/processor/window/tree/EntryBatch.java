@@ -5,18 +5,25 @@ import com.nivaro.velocity.processor.memory.RawMemory;
 /** A reusable on-heap list of entries with their full times, for moving entries between blocks. */
 final class EntryBatch {
     private final EntryCodec codec;
-    private final long[] times;
-    private final long[] entries;
+    private long[] times = {};
+    private long[] entries = {};
     private int size;
 
-    EntryBatch(EntryCodec codec, int capacity) {
+    EntryBatch(EntryCodec codec) {
         this.codec = codec;
-        times = new long[capacity];
-        entries = new long[capacity];
     }
 
-    int getCapacity() {
-        return entries.length;
+    /** Empties the list and makes room for {@code capacity} entries. */
+    void clearEntries(int capacity) {
+        size = 0;
+        if (capacity > entries.length) {
+            times = new long[2 * capacity];
+            entries = new long[2 * capacity];
+        }
+    }
+
+    long getEntry(int index) {
+        return entries[index];
     }
 
     int getSize() {
@@ -35,15 +42,17 @@ final class EntryBatch {
         return oldestTime;
     }
 
-    /** Replaces the content with the entries of a block whose time exceeds {@code cutoff}. */
-    void loadEntries(long address, int entryCount, long newestTime, long cutoff) {
-        int liveCount = 0;
+    /** Appends the packed entries of a ring that are not empty and whose time exceeds {@code cutoff}. */
+    void loadEntries(long firstWord, int entryCount, long newestTime, long cutoff) {
+        int entryBytes = codec.getPackedBytes();
+        long entryMask = EntryCodec.getEntryMask(entryBytes);
+        int liveCount = size;
         for (int index = 0; index < entryCount; index++) {
-            long entry = RawMemory.getLong(address + (long) index * Long.BYTES);
+            long entry = RawMemory.getLong(firstWord + (long) index * entryBytes) & entryMask;
             long time = codec.decodeTime(entry, newestTime);
             times[liveCount] = time;
             entries[liveCount] = entry;
-            liveCount += (int) ((cutoff - time) >>> 63);
+            liveCount += (int) (((entry | -entry) & (cutoff - time)) >>> 63);
         }
         size = liveCount;
     }
@@ -79,7 +88,7 @@ final class EntryBatch {
      * adjacent entries of equal time where their sum fits in one.
      */
     void loadUnion(long address, int entryCount, long newestTime, EntryBatch batch, int fromIndex, int toIndex) {
-        size = 0;
+        clearEntries(entryCount + toIndex - fromIndex);
         int next = fromIndex;
         for (int index = 0; index < entryCount; index++) {
             long entry = RawMemory.getLong(address + (long) index * Long.BYTES);

@@ -7,26 +7,29 @@ import com.nivaro.velocity.protocol.Limits;
  * Encodes an event as 64-bit entries, and sums entries.
  *
  * <pre>
- * | time modulo the span: 15 to 36 | column: 1 to 6 | scale: 2 | digit: 17 or more | small value: 8 |
+ * | time modulo the span | column: 1 to 6 | scale: 2 | digit: 17 or more | unit: 2 | unused: 0 or 8 | merged units: 8 |
  * </pre>
  *
- * An entry adds {@code digit << scale * (digitBits - 1)} to its column and the small value to column {@code column ^
- * 1}; both are signed. A count and an amount therefore share one entry. A value that exceeds a digit takes several
- * entries of equal time, so there is no separate wide format and no sum of entries has to fit in one.
+ * An entry adds {@code digit << scale * (digitBits - 1)} to its column and both kinds of units to column {@code column ^
+ * 1}; all are signed. A count and an amount therefore share one entry. A value that exceeds a digit takes several
+ * entries of equal time, so there is no separate wide format and no sum of entries has to fit in one. Only {@link
+ * #mergeEntries} sets bits below the unit, so the other entries can be packed into their 6 or 7 high bytes.
  *
  * <p>The entries of a block are less than {@link #getSpanMillis} apart, so its newest time determines their times.
  */
 public final class EntryCodec {
-    private static final int SMALL_BITS = Byte.SIZE;
+    private static final int UNIT_BITS = 2;
     private static final int SCALE_BITS = 2;
     private static final int SCALE_COUNT = 1 << SCALE_BITS;
 
     /** Four digits of this size cover 64 bits. */
     private static final int MIN_DIGIT_BITS = 17;
 
-    /** Keeps the sum of one block's digits within 64 bits. */
-    private static final int MAX_DIGIT_BITS = 48;
+    /** Entries take a seventh byte unless an amount of 524,287 fits in six. */
+    private static final int PREFERRED_DIGIT_BITS = 20;
 
+    private final int packedBytes;
+    private final int unitShift;
     private final int columnCount;
     private final int columnMask;
     private final int digitBits;
@@ -37,14 +40,25 @@ public final class EntryCodec {
     public EntryCodec(WindowSpec window) {
         columnCount = window.columnCount();
         int columnBits = countBits(Math.max(1, columnCount - 1));
-        int sharedBits = Long.SIZE - columnBits - SCALE_BITS - SMALL_BITS;
-        // Half of the span covers all live times of a key; see EntrySequence.
+        // Half of the span covers all live times of a key; see EntryRings.
         int timeBits = countBits(window.windowMillis() + Limits.MAX_FUTURE_MILLIS) + 1;
-        digitBits = Math.clamp(sharedBits - timeBits, MIN_DIGIT_BITS, MAX_DIGIT_BITS);
-        scaleShift = SMALL_BITS + digitBits;
+        int otherBits = timeBits + columnBits + SCALE_BITS + UNIT_BITS;
+        packedBytes = otherBits + PREFERRED_DIGIT_BITS <= 6 * Byte.SIZE ? 6 : 7;
+        unitShift = Long.SIZE - packedBytes * Byte.SIZE;
+        digitBits = Math.max(packedBytes * Byte.SIZE - otherBits, MIN_DIGIT_BITS);
+        scaleShift = unitShift + UNIT_BITS + digitBits;
         columnShift = scaleShift + SCALE_BITS;
         timeShift = columnShift + columnBits;
         columnMask = (1 << columnBits) - 1;
+    }
+
+    /** Returns the bits of a word that belong to the entry in its high {@code entryBytes}. */
+    static long getEntryMask(int entryBytes) {
+        return -1L << (Long.SIZE - entryBytes * Byte.SIZE);
+    }
+
+    int getPackedBytes() {
+        return packedBytes;
     }
 
     int getColumnCount() {
@@ -70,9 +84,9 @@ public final class EntryCodec {
         for (int column = 0; column < columnCount; column += 2) {
             long even = values[firstColumn + column];
             long odd = column + 1 < columnCount ? values[firstColumn + column + 1] : 0;
-            if (even == (byte) even) {
+            if (isUnit(even)) {
                 entryCount = encodeValue(time, column + 1, odd, even, entries, entryCount);
-            } else if (odd == (byte) odd) {
+            } else if (isUnit(odd)) {
                 entryCount = encodeValue(time, column, even, odd, entries, entryCount);
             } else {
                 entryCount = encodeValue(time, column, even, 0, entries, entryCount);
@@ -84,18 +98,31 @@ public final class EntryCodec {
 
     /** Returns whether {@link #mergeEntries} can represent the sum of two entries of equal time. */
     boolean canMerge(long first, long second) {
-        int small = (byte) first + (byte) second;
+        long units = getUnits(first) + getUnits(second);
         return (first ^ second) >>> scaleShift == 0
-                && small == (byte) small
+                && units == (byte) units
                 && fitsDigit(getDigit(first) + getDigit(second));
     }
 
     long mergeEntries(long first, long second) {
-        return (first & -1L << scaleShift) | encodePayload(getDigit(first) + getDigit(second), first + second);
+        return (first & -1L << scaleShift)
+                | encodePayload(getDigit(first) + getDigit(second), 0)
+                | ((getUnits(first) + getUnits(second)) & 0xFF);
     }
 
-    /** Adds the entries of a block whose time exceeds {@code cutoff} to the 128-bit totals from {@code totalsIndex}. */
-    void sumEntries(long address, int entryCount, long newestTime, long cutoff, long[] totals, int totalsIndex) {
+    /**
+     * Adds the entries of a block whose time exceeds {@code cutoff} to the 128-bit totals from {@code totalsIndex}. The
+     * first entry is the high {@code entryBytes} of the word at {@code address}.
+     */
+    void sumEntries(
+            long address,
+            int entryCount,
+            int entryBytes,
+            long newestTime,
+            long cutoff,
+            long[] totals,
+            int totalsIndex) {
+        long entryMask = getEntryMask(entryBytes);
         // An entry is live if its distance below the newest time's greatest entry is less than 2 * liveRange.
         // Both sides are halved, because the unsigned range may be 2^64.
         long greatestEntry = newestTime << timeShift | ((1L << timeShift) - 1);
@@ -109,15 +136,15 @@ public final class EntryCodec {
             long oddSum = 0;
             // Branch-free and in registers. An entry that is expired, scaled or of another pair of columns becomes 0.
             for (int index = 0; index < entryCount; index++) {
-                long entry = RawMemory.getLong(address + (long) index * Long.BYTES);
+                long entry = RawMemory.getLong(address + (long) index * entryBytes) & entryMask;
                 allBits |= entry;
                 entry &= ((((greatestEntry - entry) >>> 1) - liveRange) & (((entry & selectorMask) ^ selector) - 1))
                         >> 63;
                 long digit = getDigit(entry);
-                long small = (byte) entry;
+                long units = getUnits(entry);
                 long oddMask = entry << (63 - columnShift) >> 63;
-                pairSum += digit + small;
-                oddSum += small ^ ((digit ^ small) & oddMask);
+                pairSum += digit + units;
+                oddSum += units ^ ((digit ^ units) & oddMask);
             }
             Int128.addTo(totals, totalsIndex + 2 * column, pairSum - oddSum, (pairSum - oddSum) >> 63);
             if (column + 1 < columnCount) {
@@ -125,15 +152,21 @@ public final class EntryCodec {
             }
         }
         if ((allBits & scaleMask) != 0) {
-            sumScaledEntries(address, entryCount, newestTime, cutoff, totals, totalsIndex);
+            sumScaledEntries(address, entryCount, entryBytes, newestTime, cutoff, totals, totalsIndex);
         }
     }
 
-    /** The small value of a scaled entry is always 0. */
+    /** A scaled entry has no units. */
     private void sumScaledEntries(
-            long address, int entryCount, long newestTime, long cutoff, long[] totals, int totalsIndex) {
+            long address,
+            int entryCount,
+            int entryBytes,
+            long newestTime,
+            long cutoff,
+            long[] totals,
+            int totalsIndex) {
         for (int index = 0; index < entryCount; index++) {
-            long entry = RawMemory.getLong(address + (long) index * Long.BYTES);
+            long entry = RawMemory.getLong(address + (long) index * entryBytes);
             int shift = ((int) (entry >>> scaleShift) & (SCALE_COUNT - 1)) * (digitBits - 1);
             if (shift != 0 && decodeTime(entry, newestTime) > cutoff) {
                 int column = (int) (entry >>> columnShift) & columnMask;
@@ -143,21 +176,29 @@ public final class EntryCodec {
         }
     }
 
-    private int encodeValue(long time, int column, long value, long small, long[] entries, int entryCount) {
+    private int encodeValue(long time, int column, long value, long unit, long[] entries, int entryCount) {
         long header = time << timeShift | (long) column << columnShift;
         for (; !fitsDigit(value); value >>= digitBits - 1) {
-            entries[entryCount++] = header | encodePayload(value & ((1L << (digitBits - 1)) - 1), small);
+            entries[entryCount++] = header | encodePayload(value & ((1L << (digitBits - 1)) - 1), unit);
             header += 1L << scaleShift;
-            small = 0;
+            unit = 0;
         }
-        if ((value | small) != 0) {
-            entries[entryCount++] = header | encodePayload(value, small);
+        if ((value | unit) != 0) {
+            entries[entryCount++] = header | encodePayload(value, unit);
         }
         return entryCount;
     }
 
-    private long encodePayload(long digit, long small) {
-        return (digit & ((1L << digitBits) - 1)) << SMALL_BITS | (small & 0xFF);
+    private long encodePayload(long digit, long unit) {
+        return ((digit & ((1L << digitBits) - 1)) << UNIT_BITS | (unit & ((1 << UNIT_BITS) - 1))) << unitShift;
+    }
+
+    private static boolean isUnit(long value) {
+        return value >> (UNIT_BITS - 1) == value >> 63;
+    }
+
+    private long getUnits(long entry) {
+        return (entry << (Long.SIZE - UNIT_BITS - unitShift) >> (Long.SIZE - UNIT_BITS)) + (byte) entry;
     }
 
     private long getDigit(long entry) {

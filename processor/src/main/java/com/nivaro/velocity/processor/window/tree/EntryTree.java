@@ -3,8 +3,8 @@ package com.nivaro.velocity.processor.window.tree;
 import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
 import static com.nivaro.velocity.processor.window.tree.Descriptor.encodeDescriptor;
+import static com.nivaro.velocity.processor.window.tree.Descriptor.getHeight;
 import static com.nivaro.velocity.processor.window.tree.Descriptor.getItemCount;
-import static com.nivaro.velocity.processor.window.tree.Descriptor.getKind;
 import static com.nivaro.velocity.processor.window.tree.Descriptor.getNewestTime;
 import static com.nivaro.velocity.processor.window.tree.SlabAllocator.getAddress;
 
@@ -51,7 +51,7 @@ final class EntryTree {
         this.codec = codec;
         this.blocks = blocks;
         this.batch = batch;
-        leafEntries = new EntryBatch(codec, MAX_LEAF_ENTRIES + batch.getCapacity());
+        leafEntries = new EntryBatch(codec);
         recordLongs = SUMS_INDEX + 2 * codec.getColumnCount();
         recordBytes = (long) recordLongs * Long.BYTES;
     }
@@ -66,7 +66,7 @@ final class EntryTree {
     }
 
     static boolean isLeaf(long reference) {
-        return getKind(getLong(reference)) == 0;
+        return getHeight(getLong(reference)) == 0;
     }
 
     static long getNode(long reference) {
@@ -74,7 +74,7 @@ final class EntryTree {
     }
 
     int getNodeBytes(long descriptor) {
-        return getItemCount(descriptor) * Long.BYTES * (getKind(descriptor) == 0 ? 1 : recordLongs);
+        return getItemCount(descriptor) * Long.BYTES * (getHeight(descriptor) == 0 ? 1 : recordLongs);
     }
 
     /** The inner node must have an entry after {@code cutoff}. */
@@ -105,7 +105,8 @@ final class EntryTree {
             reference = child;
         }
         long leaf = getLong(reference);
-        codec.sumEntries(getNode(reference), getItemCount(leaf), getNewestTime(leaf), cutoff, totals, totalsIndex);
+        codec.sumEntries(
+                getNode(reference), getItemCount(leaf), Long.BYTES, getNewestTime(leaf), cutoff, totals, totalsIndex);
     }
 
     /** Inserts the batch, which is not empty and has no expired entry, and removes the leaves that have expired. */
@@ -115,14 +116,14 @@ final class EntryTree {
         }
         batch.sortEntries();
         stackTop = 0;
-        int height = getKind(getLong(root));
+        int height = getHeight(getLong(root));
         rewriteNode(root, 0, batch.getSize(), cutoff, true);
         while (stackTop > recordLongs) {
             packRecords(0, ++height);
         }
         long descriptor = stack[0];
         long handle = stack[1];
-        while (getKind(descriptor) > 0 && getItemCount(descriptor) == 1) {
+        while (getHeight(descriptor) > 0 && getItemCount(descriptor) == 1) {
             long record = getAddress(handle);
             long childDescriptor = getLong(record);
             long childHandle = getLong(record + HANDLE_OFFSET);
@@ -140,7 +141,7 @@ final class EntryTree {
     void detachTree(long reference) {
         long descriptor = getLong(reference);
         long handle = getLong(reference + HANDLE_OFFSET);
-        if (getKind(descriptor) > 0) {
+        if (getHeight(descriptor) > 0) {
             putLong(getAddress(handle) + NEXT_DETACHED_OFFSET, detachedDescriptor);
             putLong(getAddress(handle) + NEXT_DETACHED_OFFSET + HANDLE_OFFSET, detachedHandle);
             detachedDescriptor = descriptor;
@@ -176,7 +177,7 @@ final class EntryTree {
         long handle = getLong(reference + HANDLE_OFFSET);
         long address = getAddress(handle);
         int firstRecord = stackTop;
-        if (getKind(descriptor) == 0) {
+        if (getHeight(descriptor) == 0) {
             leafEntries.loadUnion(
                     address, getItemCount(descriptor), getNewestTime(descriptor), batch, fromIndex, toIndex);
         } else {
@@ -186,10 +187,10 @@ final class EntryTree {
         if (handle != 0) {
             freeNode(descriptor, handle);
         }
-        if (getKind(descriptor) == 0) {
+        if (getHeight(descriptor) == 0) {
             packEntries();
         } else {
-            packRecords(firstRecord, getKind(descriptor));
+            packRecords(firstRecord, getHeight(descriptor));
         }
     }
 
@@ -250,7 +251,13 @@ final class EntryTree {
             int record = pushRecord(encodeDescriptor(newestTime, 0, entryCount), handle);
             Arrays.fill(stack, record + SUMS_INDEX, record + recordLongs, 0);
             codec.sumEntries(
-                    getAddress(handle), entryCount, newestTime, Descriptor.MIN_TIME, stack, record + SUMS_INDEX);
+                    getAddress(handle),
+                    entryCount,
+                    Long.BYTES,
+                    newestTime,
+                    Descriptor.MIN_TIME,
+                    stack,
+                    record + SUMS_INDEX);
             fromIndex = toIndex;
         }
     }

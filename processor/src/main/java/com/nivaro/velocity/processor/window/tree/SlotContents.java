@@ -1,9 +1,9 @@
 package com.nivaro.velocity.processor.window.tree;
 
-/** Frees what the slots of a {@code KeyTable} refer to. The 16 bytes of a sequence start with a {@link Descriptor}. */
+/** Frees what the slots of a {@code KeyTable} refer to. */
 public interface SlotContents {
-    /** Frees or detaches the entries of a key, in constant time. */
-    void freeEntries(long sequence);
+    /** Frees the {@link KeyRecord} of a slot, and frees or detaches its entries, in constant time. */
+    void freeEntries(long slot);
 
     /** Frees up to {@code maxNodeCount} detached tree nodes, and returns whether any remain. */
     boolean freeDetachedNodes(int maxNodeCount);

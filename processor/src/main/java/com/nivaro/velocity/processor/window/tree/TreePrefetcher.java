@@ -21,14 +21,18 @@ final class TreePrefetcher {
         this.tree = tree;
     }
 
-    void queueRoot(long root, boolean expectsInsertion) {
+    /** The key's record must be in the cache by the time of {@link #loadPaths}. */
+    void queueKey(long slot, boolean expectsInsertion) {
         if (pathCount < MAX_PATH_COUNT) {
-            references[pathCount] = root;
+            references[pathCount] = slot;
             isInsertion[pathCount++] = expectsInsertion;
         }
     }
 
     void loadPaths(long cutoff, Prefetcher prefetcher) {
+        for (int path = 0; path < pathCount; path++) {
+            references[path] = EntryRings.getRoot(references[path]);
+        }
         while (pathCount > 0) {
             int innerCount = 0;
             for (int path = 0; path < pathCount; path++) {
