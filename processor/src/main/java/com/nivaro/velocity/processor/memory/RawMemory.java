@@ -69,6 +69,10 @@ public final class RawMemory {
         return true;
     }
 
+    public static void copyBytes(long source, long target, long byteCount) {
+        UnsafeApi.copyMemory(null, source, null, target, byteCount);
+    }
+
     public static void zeroBytes(long address, long byteCount) {
         UnsafeApi.setMemory(address, byteCount, (byte) 0);
     }

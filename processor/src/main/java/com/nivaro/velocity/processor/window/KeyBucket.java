@@ -4,24 +4,23 @@ import static com.nivaro.velocity.processor.memory.RawMemory.getInt;
 import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
 import static com.nivaro.velocity.processor.memory.RawMemory.putInt;
 
-import com.nivaro.velocity.processor.window.tree.KeyRecord;
-
 /**
- * The layout of a hash table bucket, which is two cache lines.
+ * The layout of a bucket of a {@link KeyIndex}, which is one cache line.
  *
  * <pre>
- *  0: six 32-bit tags; a tag is the key's hash with bit 0 set, or 0 if the slot is empty
- * 24: the number of keys that probed past this bucket because it was full
- * 32: six slots of {@link KeyRecord}
+ *  0: seven 32-bit tags; a tag is the key's hash with bit 0 set, or 0 if the slot is empty
+ * 28: the number of keys that probed past this bucket because it was full
+ * 32: seven record ids
  * </pre>
  */
 final class KeyBucket {
-    static final int BYTES = 128;
-    static final int SLOT_COUNT = 6;
+    static final int BYTES = 64;
+    static final int SLOT_COUNT = 7;
     static final int EMPTY_TAG = 0;
 
+    private static final int ALL_SLOTS = (1 << SLOT_COUNT) - 1;
     private static final int OVERFLOW_OFFSET = SLOT_COUNT * Integer.BYTES;
-    private static final int SLOTS_OFFSET = BYTES - SLOT_COUNT * KeyRecord.SLOT_BYTES;
+    private static final int IDS_OFFSET = OVERFLOW_OFFSET + Integer.BYTES;
     private static final long LOW_BITS = 0x7FFF_FFFF_7FFF_FFFFL;
 
     private KeyBucket() {}
@@ -30,31 +29,31 @@ final class KeyBucket {
         return hash | 1;
     }
 
-    /** Returns a bit set of the indexes that have this tag. It has no branch, since the index is unpredictable. */
+    /** Returns a bit set of the slots that have this tag. It has no branch, since the slot is unpredictable. */
     static int matchTags(long bucket, int tag) {
         long pair = Integer.toUnsignedLong(tag) * (1L << Integer.SIZE | 1);
         long matches = markZeroHalves(getLong(bucket) ^ pair) >>> 31
                 | markZeroHalves(getLong(bucket + Long.BYTES) ^ pair) >>> 29
-                | markZeroHalves(getLong(bucket + 2 * Long.BYTES) ^ pair) >>> 27;
-        return (int) (matches | matches >>> 31);
+                | markZeroHalves(getLong(bucket + 2 * Long.BYTES) ^ pair) >>> 27
+                | markZeroHalves(getLong(bucket + 3 * Long.BYTES) ^ pair) >>> 25;
+        return (int) (matches | matches >>> 31) & ALL_SLOTS;
     }
 
-    static int getTag(long bucket, int index) {
-        return getInt(bucket + (long) index * Integer.BYTES);
+    static int matchUsedSlots(long bucket) {
+        return matchTags(bucket, EMPTY_TAG) ^ ALL_SLOTS;
     }
 
-    static void setTag(long bucket, int index, int tag) {
-        putInt(bucket + (long) index * Integer.BYTES, tag);
+    static int getTag(long bucket, int slot) {
+        return getInt(bucket + (long) slot * Integer.BYTES);
     }
 
-    static long getSlot(long bucket, int index) {
-        return bucket + SLOTS_OFFSET + (long) index * KeyRecord.SLOT_BYTES;
+    static int getId(long bucket, int slot) {
+        return getInt(bucket + IDS_OFFSET + (long) slot * Integer.BYTES);
     }
 
-    /** Returns whether the slot has a key whose events have all expired. */
-    static boolean isExpired(long bucket, int index, long cutoff) {
-        // One branch, because whether a slot is empty is unpredictable.
-        return (-(getTag(bucket, index) & 1L) & (KeyRecord.getNewestTime(getSlot(bucket, index)) - cutoff - 1)) < 0;
+    static void setSlot(long bucket, int slot, int tag, int id) {
+        putInt(bucket + (long) slot * Integer.BYTES, tag);
+        putInt(bucket + IDS_OFFSET + (long) slot * Integer.BYTES, id);
     }
 
     static boolean hasOverflow(long bucket) {

@@ -1,239 +1,167 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.memory.RawMemory.getLong;
-import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
-import static com.nivaro.velocity.processor.window.KeyBucket.EMPTY_TAG;
-import static com.nivaro.velocity.processor.window.KeyBucket.encodeTag;
-import static com.nivaro.velocity.processor.window.KeyBucket.getSlot;
-import static com.nivaro.velocity.processor.window.KeyBucket.getTag;
-import static com.nivaro.velocity.processor.window.KeyBucket.matchTags;
-import static com.nivaro.velocity.processor.window.SegmentDirectory.getPosition;
+import static com.nivaro.velocity.processor.window.RecordPool.NO_ID;
 
-import com.nivaro.velocity.processor.window.tree.KeyRecord;
+import com.nivaro.velocity.processor.memory.RawMemory;
+import com.nivaro.velocity.processor.window.tree.BlockCache;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
-import com.nivaro.velocity.processor.window.tree.SlotContents;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import org.jspecify.annotations.Nullable;
+import java.util.List;
 
 /**
- * Maps keys to the slots of their {@link KeyRecord}s by extendible hashing, so that growing or shrinking rehashes at most
- * two segments of 64 KiB. A tag's position selects the segment, and its mixed bits start linear probing among the
- * segment's {@link KeyBucket}s. A slot's address is valid until the next insertion or sweep.
+ * Maps keys to records of one size: a {@link KeyRecord} and the owner's content. A record keeps its id while the {@link
+ * KeyIndex} grows and shrinks. Its address is valid until the next insertion.
  */
 final class KeyTable {
-    static final long NOT_FOUND = 0;
+    /** The dependent cache misses of a lookup, in order. */
+    enum PrefetchStep {
+        BUCKETS,
+        RECORDS,
+        BLOCKS
+    }
 
-    private static final int MIN_SEGMENT_BYTES = 256;
-    private static final int MAX_SEGMENT_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
+    static final List<PrefetchStep> PREFETCH_STEPS = List.of(PrefetchStep.values());
 
-    /** Freeing a key's block can take several cache misses, so a sweep stops soon after this many keys. */
-    private static final int REMOVALS_PER_SWEEP = 128;
+    private final BlockCache blocks;
+    private final RecordPool records;
+    private final KeyIndex index;
+    private final int recordBytes;
 
-    private final SlabAllocator allocator;
-    private final SlotContents contents;
+    /** The last prefetched hashes, and for each the id of a record that had it. They spare a second probe. */
+    private int[] prefetchedHashes = {};
 
-    /** Has no segment while there is no key. */
-    private final SegmentDirectory directory;
+    private final int[] prefetchedIds = new int[WindowStore.MAX_PREFETCH_COUNT];
+    private int prefetchedCount;
+    private int prefetchedIndex;
+    private long prefetchedFreedPageCount;
 
-    /** Common to all segments; less than the maximum only while there is one. */
-    private int segmentBytes;
+    /** Whether any key has had a block of its own. */
+    private boolean hasLongKeys;
 
-    private long keyCount;
-
-    KeyTable(SlabAllocator allocator, SlotContents contents) {
-        this.allocator = allocator;
-        this.contents = contents;
-        directory = new SegmentDirectory(allocator);
+    KeyTable(SlabAllocator allocator, BlockCache blocks, int contentBytes) {
+        this.blocks = blocks;
+        recordBytes = KeyRecord.BYTES + contentBytes;
+        records = new RecordPool(allocator, recordBytes);
+        index = new KeyIndex(allocator, records);
     }
 
     long getKeyCount() {
-        return keyCount;
+        return index.getKeyCount();
     }
 
-    void prefetchBuckets(int[] hashes, int hashCount, Prefetcher prefetcher) {
-        if (keyCount == 0) {
-            return;
-        }
-        for (int index = 0; index < hashCount; index++) {
-            int tag = encodeTag(hashes[index]);
-            long bucket = directory.getAddress(getPosition(tag)) + getHomeOffset(tag);
-            prefetcher.queueWord(bucket);
-            prefetcher.queueWord(bucket + KeyBucket.BYTES / 2);
-        }
+    RecordPool getRecords() {
+        return records;
     }
 
-    /** Returns the first slot that has this hash, or {@link #NOT_FOUND}. */
-    long findSlotByHash(int hash) {
-        return findSlot(hash, null, 0, 0);
+    long getContent(int id) {
+        return records.getAddress(id) + KeyRecord.BYTES;
     }
 
-    /** Returns the slot of a key, or {@link #NOT_FOUND}. A null {@code array} matches every key that has the hash. */
-    long findSlot(int hash, byte @Nullable [] array, int keyOffset, int length) {
-        if (keyCount == 0) {
-            return NOT_FOUND;
-        }
-        int tag = encodeTag(hash);
-        long segment = directory.getAddress(getPosition(tag));
-        int homeOffset = getHomeOffset(tag);
-        int offset = homeOffset;
-        do {
-            long bucket = segment + offset;
-            for (int matches = matchTags(bucket, tag); matches != 0; matches &= matches - 1) {
-                long slot = getSlot(bucket, Integer.numberOfTrailingZeros(matches));
-                if (array == null || KeyRecord.hasKey(slot, array, keyOffset, length)) {
-                    return slot;
+    /** Returns false for a free record, and for one whose key has been {@linkplain #relocateKey relocated}. */
+    boolean hasKey(int id) {
+        return KeyRecord.getTag(records.getAddress(id)) != 0;
+    }
+
+    /** Returns the id of a key, or {@link RecordPool#NO_ID}. */
+    int findKey(WindowKey key) {
+        for (int position = prefetchedIndex; position < prefetchedCount; position++) {
+            if (prefetchedHashes[position] == key.hash) {
+                prefetchedIndex = position;
+                int id = prefetchedIds[position];
+                if (id != NO_ID
+                        && records.getFreedPageCount() == prefetchedFreedPageCount
+                        && KeyRecord.hasKey(records.getAddress(id), key)) {
+                    return id;
                 }
-            }
-            if (!KeyBucket.hasOverflow(bucket)) {
                 break;
             }
-            offset = getNextOffset(offset);
-        } while (offset != homeOffset);
-        return NOT_FOUND;
+        }
+        return index.findKey(key.hash, key);
     }
 
-    /** Returns a slot for an absent key. The caller must create its record. */
-    long insertSlot(int hash) {
-        if (keyCount == 0) {
-            segmentBytes = MIN_SEGMENT_BYTES;
-            directory.installSegment(0, 0, segmentBytes);
-        }
-        int tag = encodeTag(hash);
-        while (directory.getKeyCount(getPosition(tag)) >= getMaxKeysPerSegment()) {
-            growSegment(directory.getFirstPosition(getPosition(tag)));
-        }
-        keyCount++;
-        return claimSlot(tag);
+    /** Inserts an absent key. Its content is zeros, or what a removed record has left. */
+    int insertKey(WindowKey key) {
+        int id = records.allocateRecord();
+        KeyRecord.storeKey(records.getAddress(id), key, blocks);
+        hasLongKeys |= KeyRecord.hasExternalKey(records.getAddress(id));
+        index.insertId(key.hash, id);
+        return id;
     }
 
-    /**
-     * Removes the expired keys of the segment that covers {@code position}, and merges it if it is sparse. Returns the
-     * position after that segment, or {@code position} if it stopped early. The table must have a key.
-     */
-    long sweepSegment(long position, long cutoff) {
-        long endPosition = directory.getFirstPosition(position) + directory.getPositionCount(position);
-        long address = directory.getAddress(position);
-        int removedCount = 0;
-        for (int offset = 0; offset < segmentBytes && removedCount < REMOVALS_PER_SWEEP; offset += KeyBucket.BYTES) {
-            for (int index = 0; index < KeyBucket.SLOT_COUNT; index++) {
-                if (KeyBucket.isExpired(address + offset, index, cutoff)) {
-                    removeKey(address, offset, index);
-                    removedCount++;
-                }
+    void removeKey(int id) {
+        index.replaceId(getHash(id), id, NO_ID);
+        KeyRecord.freeKey(records.getAddress(id), blocks);
+        records.freeRecord(id);
+    }
+
+    /** Moves a key, without its content, to a new record and returns that. The caller frees the previous one. */
+    int relocateKey(int id) {
+        int nextId = records.allocateRecord();
+        index.replaceId(getHash(id), id, nextId);
+        RawMemory.copyBytes(records.getAddress(id), records.getAddress(nextId), KeyRecord.BYTES);
+        KeyRecord.setSuccessor(records.getAddress(id), nextId);
+        return nextId;
+    }
+
+    /** Returns the result of {@link #relocateKey} for {@code id}. */
+    int getSuccessor(int id) {
+        return KeyRecord.getSuccessor(records.getAddress(id));
+    }
+
+    /** Queues what {@link #removeKey} will access, for a record that is in the cache. */
+    void prefetchRemoval(int id, Prefetcher prefetcher) {
+        index.prefetchBucket(getHash(id), prefetcher);
+    }
+
+    /** Queues what one step of looking up these hashes will access. The earlier steps should have been loaded. */
+    void prefetchKeys(PrefetchStep step, int[] hashes, int hashCount, Prefetcher prefetcher) {
+        switch (step) {
+            case BUCKETS -> prefetchBuckets(hashes, hashCount, prefetcher);
+            case RECORDS -> prefetchRecords(hashes, hashCount, prefetcher);
+            case BLOCKS -> prefetchLongKeys(prefetcher);
+        }
+    }
+
+    private void prefetchBuckets(int[] hashes, int hashCount, Prefetcher prefetcher) {
+        for (int position = 0; position < hashCount; position++) {
+            index.prefetchBucket(hashes[position], prefetcher);
+        }
+    }
+
+    private void prefetchRecords(int[] hashes, int hashCount, Prefetcher prefetcher) {
+        prefetchedHashes = hashes;
+        prefetchedCount = hashCount;
+        prefetchedIndex = 0;
+        prefetchedFreedPageCount = records.getFreedPageCount();
+        for (int position = 0; position < hashCount; position++) {
+            int id = index.findKey(hashes[position], null);
+            prefetchedIds[position] = id;
+            if (id != NO_ID) {
+                prefetcher.queueRange(records.getAddress(id), recordBytes);
             }
         }
-        directory.addKeyCount(position, -removedCount);
-        keyCount -= removedCount;
-        if (keyCount == 0) {
-            directory.clearDirectory();
-        } else if (removedCount >= REMOVALS_PER_SWEEP) {
-            return position;
-        } else {
-            mergeSparseSegments(directory.getFirstPosition(position));
-        }
-        return endPosition;
     }
 
-    /**
-     * Writes the {@code i32} hash and the sized key of each slot of the segment that covers {@code position}, and returns
-     * the position after that segment.
-     */
+    private void prefetchLongKeys(Prefetcher prefetcher) {
+        for (int position = 0; hasLongKeys && position < prefetchedCount; position++) {
+            if (prefetchedIds[position] != NO_ID) {
+                KeyRecord.prefetchKey(records.getAddress(prefetchedIds[position]), prefetcher);
+            }
+        }
+    }
+
+    /** Returns the id that {@link PrefetchStep#RECORDS} has just found for a hash, or {@link RecordPool#NO_ID}. */
+    int getPrefetchedId(int position) {
+        return prefetchedIds[position];
+    }
+
+    /** Writes the keys of the segment that covers {@code position}, and returns the position after that segment. */
     long copySegmentKeys(long position, ByteWriter writer) {
-        if (keyCount == 0) {
-            return SegmentDirectory.POSITION_COUNT;
-        }
-        long address = directory.getAddress(position);
-        for (long bucket = address; bucket < address + segmentBytes; bucket += KeyBucket.BYTES) {
-            for (int index = 0; index < KeyBucket.SLOT_COUNT; index++) {
-                if (getTag(bucket, index) != EMPTY_TAG) {
-                    KeyRecord.writeKey(getSlot(bucket, index), writer.writeInt(getTag(bucket, index)));
-                }
-            }
-        }
-        return directory.getFirstPosition(position) + directory.getPositionCount(position);
+        return index.visitSegment(position, id -> KeyRecord.writeKey(records.getAddress(id), writer));
     }
 
-    private int getMaxKeysPerSegment() {
-        return segmentBytes / KeyBucket.BYTES * KeyBucket.SLOT_COUNT * 4 / 5;
-    }
-
-    /** The keys of a segment share the high bits of their tags, so a multiplication moves the low bits up. */
-    private int getHomeOffset(int tag) {
-        return (int) ((Integer.toUnsignedLong(tag * 0x9E3779B9) * segmentBytes) >>> Integer.SIZE) & -KeyBucket.BYTES;
-    }
-
-    private int getNextOffset(int offset) {
-        return (offset + KeyBucket.BYTES) & (segmentBytes - 1);
-    }
-
-    private long claimSlot(int tag) {
-        long position = getPosition(tag);
-        long segment = directory.getAddress(position);
-        int offset = getHomeOffset(tag);
-        for (; matchTags(segment + offset, EMPTY_TAG) == 0; offset = getNextOffset(offset)) {
-            KeyBucket.addOverflow(segment + offset, 1);
-        }
-        int index = Integer.numberOfTrailingZeros(matchTags(segment + offset, EMPTY_TAG));
-        KeyBucket.setTag(segment + offset, index, tag);
-        directory.addKeyCount(position, 1);
-        return getSlot(segment + offset, index);
-    }
-
-    private void removeKey(long segment, int bucketOffset, int index) {
-        long bucket = segment + bucketOffset;
-        contents.freeEntries(getSlot(bucket, index));
-        for (int offset = getHomeOffset(getTag(bucket, index));
-                offset != bucketOffset;
-                offset = getNextOffset(offset)) {
-            KeyBucket.addOverflow(segment + offset, -1);
-        }
-        KeyBucket.setTag(bucket, index, EMPTY_TAG);
-    }
-
-    private void growSegment(long firstPosition) {
-        long handle = directory.getHandle(firstPosition);
-        int previousBytes = segmentBytes;
-        if (segmentBytes < MAX_SEGMENT_BYTES) {
-            segmentBytes *= 2;
-            directory.installSegment(0, 0, segmentBytes);
-        } else {
-            int depth = directory.getDepth(firstPosition) + 1;
-            directory.installSegment(firstPosition, depth, segmentBytes);
-            directory.installSegment(firstPosition + directory.getPositionCount(firstPosition), depth, segmentBytes);
-        }
-        rehashSegment(handle, previousBytes);
-    }
-
-    /** Merges once per call, which bounds the work; successive sweeps continue. */
-    private void mergeSparseSegments(long firstPosition) {
-        int depth = directory.getDepth(firstPosition);
-        long siblingPosition = firstPosition ^ directory.getPositionCount(firstPosition);
-        if (depth == 0
-                || directory.getDepth(siblingPosition) != depth
-                || directory.getKeyCount(firstPosition) + directory.getKeyCount(siblingPosition)
-                        > getMaxKeysPerSegment() / 2) {
-            return;
-        }
-        long handle = directory.getHandle(firstPosition);
-        long siblingHandle = directory.getHandle(siblingPosition);
-        directory.installSegment(Math.min(firstPosition, siblingPosition), depth - 1, segmentBytes);
-        rehashSegment(handle, segmentBytes);
-        rehashSegment(siblingHandle, segmentBytes);
-    }
-
-    /** Moves the keys of a segment that has left the directory to its replacements, and frees it. */
-    private void rehashSegment(long handle, int byteCount) {
-        long address = SlabAllocator.getAddress(handle);
-        for (long bucket = address; bucket < address + byteCount; bucket += KeyBucket.BYTES) {
-            for (int index = 0; index < KeyBucket.SLOT_COUNT; index++) {
-                if (getTag(bucket, index) != EMPTY_TAG) {
-                    long slot = claimSlot(getTag(bucket, index));
-                    putLong(slot, getLong(getSlot(bucket, index)));
-                    putLong(slot + Long.BYTES, getLong(getSlot(bucket, index) + Long.BYTES));
-                }
-            }
-        }
-        allocator.freeBlock(handle);
+    private int getHash(int id) {
+        return KeyRecord.getHash(KeyRecord.getTag(records.getAddress(id)));
     }
 }

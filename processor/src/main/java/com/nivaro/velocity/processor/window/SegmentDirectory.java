@@ -14,8 +14,8 @@ final class SegmentDirectory {
     static final long POSITION_COUNT = 1L << 32;
 
     private static final int MAX_DEPTH = 22;
-    private static final int KEY_COUNT_BITS = 12;
-    private static final int DEPTH_BITS = 8;
+    private static final int KEY_COUNT_BITS = 14;
+    private static final int DEPTH_BITS = 6;
 
     /** The bits above an address that is aligned to 16 bytes; see {@link SlabAllocator#getAddress}. */
     private static final int DEPTH_SHIFT = Long.SIZE - KEY_COUNT_BITS - DEPTH_BITS;
@@ -24,7 +24,7 @@ final class SegmentDirectory {
 
     private final SlabAllocator allocator;
 
-    /** {@code | key count: 12 | depth: 8 | address / 16: 44 |}; only a segment's first element has its key count. */
+    /** {@code | key count: 14 | depth: 6 | address / 16: 44 |}; only a segment's first element has its key count. */
     private long[] elements = new long[1];
 
     private long[] handles = new long[1];

@@ -18,7 +18,7 @@ public final class SnapshotCursor {
     private final AggregateTable table;
     private final WindowKey key = new WindowKey();
 
-    /** The keys of one segment, copied because slots move. */
+    /** The keys of one segment, copied because the index changes. */
     private final ByteWriter segmentKeys = new ByteWriter();
 
     private final ByteReader pendingKeys = new ByteReader();

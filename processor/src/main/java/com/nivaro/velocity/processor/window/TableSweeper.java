@@ -1,11 +1,8 @@
 package com.nivaro.velocity.processor.window;
 
-import static com.nivaro.velocity.processor.window.SegmentDirectory.POSITION_COUNT;
-
 import com.nivaro.velocity.processor.window.tree.BlockCache;
-import com.nivaro.velocity.processor.window.tree.SlotContents;
 
-/** Frees the expired keys of a {@link KeyTable} in bounded slices, paced by log time. */
+/** Frees the expired keys of a {@link TreeTable} and compacts its records, in bounded slices that log time paces. */
 final class TableSweeper {
     /** A key is freed at most this fraction of a window after its last event expires. */
     private static final int SWEEP_PASSES_PER_WINDOW = 8;
@@ -13,48 +10,62 @@ final class TableSweeper {
     private static final long MIN_SWEEP_PASS_MILLIS = 1000;
     private static final int DETACHED_NODES_PER_SWEEP = 16;
 
-    private final KeyTable keys;
-    private final SlotContents contents;
+    /** Freeing or moving a key can take several cache misses, so a slice stops after this many keys. */
+    private static final int CHANGES_PER_SWEEP = 128;
+
+    private final TreeTable table;
+    private final RecordPool records;
     private final BlockCache blocks;
     private final long sweepPassMillis;
 
-    private long sweepPosition;
+    private int sweepPage;
     private long sweepLogTime;
 
-    /** The number of hash positions that are due for sweeping; at most one pass. */
-    private double duePositionCount;
+    /** The fraction of a pass that is due; at most 1. */
+    private double duePassFraction;
 
-    TableSweeper(KeyTable keys, SlotContents contents, BlockCache blocks, long windowMillis) {
-        this.keys = keys;
-        this.contents = contents;
+    TableSweeper(TreeTable table, RecordPool records, BlockCache blocks, long windowMillis) {
+        this.table = table;
+        this.records = records;
         this.blocks = blocks;
         sweepPassMillis = Math.max(MIN_SWEEP_PASS_MILLIS, windowMillis / SWEEP_PASSES_PER_WINDOW);
     }
 
-    /** Frees some detached tree nodes or cached blocks, or sweeps one segment. Returns whether more work is due. */
+    /** Frees some detached tree nodes or cached blocks, or sweeps one page. Returns whether more work is due. */
     boolean sweepSlice(long logTime, long cutoff) {
         if (logTime > sweepLogTime) {
-            double passCount = (double) (logTime - sweepLogTime) / sweepPassMillis;
-            duePositionCount = Math.min(POSITION_COUNT, duePositionCount + passCount * POSITION_COUNT);
+            duePassFraction = Math.min(1, duePassFraction + (double) (logTime - sweepLogTime) / sweepPassMillis);
         }
         sweepLogTime = logTime;
-        if (contents.freeDetachedNodes(DETACHED_NODES_PER_SWEEP) || blocks.flushSlice()) {
+        if (table.getEntries().freeDetachedNodes(DETACHED_NODES_PER_SWEEP) || blocks.flushSlice()) {
             return true;
         }
-        if (!isSegmentDue()) {
+        if (!isPageDue()) {
             return false;
         }
-        long endPosition = keys.sweepSegment(sweepPosition, cutoff);
-        duePositionCount -= (double) (endPosition - sweepPosition);
-        sweepPosition = endPosition % POSITION_COUNT;
-        if (sweepPosition == 0 || keys.getKeyCount() == 0) {
+        if (trySweepPage(cutoff)) {
+            duePassFraction -= 1.0 / records.getPageLimit();
+            sweepPage = (sweepPage + 1) % records.getPageLimit();
+        }
+        if (sweepPage == 0 || table.getKeys().getKeyCount() == 0) {
             blocks.requestFlush();
             return true;
         }
-        return contents.freeDetachedNodes(0) || isSegmentDue();
+        return table.getEntries().freeDetachedNodes(0) || isPageDue();
     }
 
-    private boolean isSegmentDue() {
-        return duePositionCount > 0 && keys.getKeyCount() > 0;
+    private boolean isPageDue() {
+        return duePassFraction > 0 && table.getKeys().getKeyCount() > 0;
+    }
+
+    private boolean trySweepPage(long cutoff) {
+        int changeCount = 0;
+        for (int index = 0; index < records.getCapacity(sweepPage); index++) {
+            if (table.sweepRecord(RecordPool.getFirstId(sweepPage) + index, cutoff)
+                    && ++changeCount == CHANGES_PER_SWEEP) {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -5,29 +5,29 @@ import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
 import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
 import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
+import com.nivaro.velocity.processor.memory.RawMemory;
 import com.nivaro.velocity.processor.window.tree.BlockCache;
-import com.nivaro.velocity.processor.window.tree.KeyRecord;
+import com.nivaro.velocity.processor.window.tree.Descriptor;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
-import com.nivaro.velocity.processor.window.tree.SlotContents;
 import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import java.util.function.LongConsumer;
 
 /**
- * Maps keys to trees of {@link SortedEntries}. One key is open at a time. The content of its {@link KeyRecord} is the
- * root's handle. If the only entry is (newest time, x, 0), as for most keys, the content is x and the key needs no node.
+ * Maps keys to trees of {@link SortedEntries}. One key is open at a time. A record holds a {@link Descriptor} and the
+ * root's handle. If the only entry is (newest time, x, 0), as for most keys, it holds x and the key needs no block.
  */
-final class TreeTable implements SlotContents {
-    private static final int STATE_TREE = 0;
-    private static final int STATE_INLINE = 1;
+final class TreeTable {
+    private static final int VALUE_OFFSET = Long.BYTES;
+    private static final int KIND_TREE = 0;
+    private static final int KIND_INLINE = 1;
 
     private final int entryLongs;
     private final SortedEntries entries;
-    private final BlockCache blocks;
     private final KeyTable keys;
     private final TableSweeper sweeper;
     private final long[] inlineEntry = new long[3];
-    private long openSlot;
+    private long openContent;
 
     TreeTable(
             SortedEntries.Layout layout,
@@ -35,11 +35,10 @@ final class TreeTable implements SlotContents {
             SlabAllocator allocator,
             BlockCache blocks,
             LongConsumer entryReleaser) {
-        this.blocks = blocks;
         entryLongs = layout.entryLongs();
         entries = new SortedEntries(layout, blocks, entryReleaser);
-        keys = new KeyTable(allocator, this);
-        sweeper = new TableSweeper(keys, this, blocks, window.getTypicalLengthMillis());
+        keys = new KeyTable(allocator, blocks, VALUE_OFFSET + Long.BYTES);
+        sweeper = new TableSweeper(this, keys.getRecords(), blocks, window.getTypicalLengthMillis());
     }
 
     KeyTable getKeys() {
@@ -53,24 +52,25 @@ final class TreeTable implements SlotContents {
 
     /** Opens a key for reading if it has an entry after {@code cutoff}; the caller then calls {@link #closeUnchanged}. */
     boolean tryOpenKey(WindowKey key, long cutoff) {
-        openSlot = keys.findSlot(key.hash, key.array, key.offset, key.length);
-        if (openSlot == KeyTable.NOT_FOUND || KeyRecord.getNewestTime(openSlot) <= cutoff) {
+        int id = keys.findKey(key);
+        openContent = id == RecordPool.NO_ID ? NONE : keys.getContent(id);
+        if (openContent == NONE || getNewestTime(openContent) <= cutoff) {
             return false;
         }
-        long content = getLong(KeyRecord.getLastWord(openSlot));
-        if (isInline(openSlot)) {
-            inlineEntry[0] = KeyRecord.getNewestTime(openSlot);
-            inlineEntry[1] = content;
+        long value = getLong(openContent + VALUE_OFFSET);
+        if (isInline(openContent)) {
+            inlineEntry[0] = getNewestTime(openContent);
+            inlineEntry[1] = value;
             entries.selectTree(NONE);
             entries.putEntry(inlineEntry);
         } else {
-            entries.selectTree(content);
+            entries.selectTree(value);
         }
         return true;
     }
 
     void closeUnchanged() {
-        if (isInline(openSlot)) {
+        if (isInline(openContent)) {
             entries.freeTree(entries.getRoot());
         }
     }
@@ -80,47 +80,38 @@ final class TreeTable implements SlotContents {
         if (tryOpenKey(key, cutoff)) {
             return;
         }
-        if (openSlot == KeyTable.NOT_FOUND) {
-            openSlot = keys.insertSlot(key.hash);
-            KeyRecord.createRecord(openSlot, key.array, key.offset, key.length, Long.BYTES, blocks);
+        if (openContent == NONE) {
+            openContent = keys.getContent(keys.insertKey(key));
         } else {
-            freeTree(openSlot);
+            freeEntries(openContent);
         }
         entries.selectTree(NONE);
     }
 
     /** Stores the open key, which must have an entry. It expires with {@code newestTime}. */
     void closeChanged(long newestTime) {
-        long content = entries.getRoot();
-        int state = STATE_TREE;
+        long value = entries.getRoot();
+        int kind = KIND_TREE;
         if (entries.hasOneEntry()) {
             long entry = entries.findFloor(Long.MAX_VALUE);
             if (getWord(entry, 0) == newestTime && (entryLongs == 2 || getWord(entry, 2) == 0)) {
-                state = STATE_INLINE;
-                content = getWord(entry, 1);
+                kind = KIND_INLINE;
+                value = getWord(entry, 1);
                 entries.freeTree(entries.getRoot());
             }
         }
-        KeyRecord.setState(openSlot, newestTime, state);
-        putLong(KeyRecord.getLastWord(openSlot), content);
+        putLong(openContent, Descriptor.encodeDescriptor(newestTime, kind));
+        putLong(openContent + VALUE_OFFSET, value);
     }
 
-    /** Queues the records of the keys with these hashes, whose buckets should be in the cache. */
-    void prefetchRecords(int[] hashes, int hashCount, Prefetcher prefetcher) {
-        for (int index = 0; index < hashCount; index++) {
-            long slot = keys.findSlotByHash(hashes[index]);
-            if (slot != KeyTable.NOT_FOUND) {
-                prefetcher.queueRange(KeyRecord.getStart(slot), KeyRecord.getByteCount(slot));
-            }
-        }
-    }
-
-    /** Queues the roots of the keys with these hashes, whose records should be in the cache. */
-    void prefetchRoots(int[] hashes, int hashCount, Prefetcher prefetcher) {
-        for (int index = 0; index < hashCount; index++) {
-            long slot = keys.findSlotByHash(hashes[index]);
-            if (slot != KeyTable.NOT_FOUND && !isInline(slot)) {
-                prefetcher.queueRange(SlabAllocator.getAddress(getLong(KeyRecord.getLastWord(slot))), 4 * Long.BYTES);
+    /** Like {@link KeyTable#prefetchKeys}; the last step includes the roots. */
+    void prefetchKeys(KeyTable.PrefetchStep step, int[] hashes, int hashCount, Prefetcher prefetcher) {
+        keys.prefetchKeys(step, hashes, hashCount, prefetcher);
+        for (int index = 0; step == KeyTable.PrefetchStep.BLOCKS && index < hashCount; index++) {
+            int id = keys.getPrefetchedId(index);
+            if (id != RecordPool.NO_ID && !isInline(keys.getContent(id))) {
+                prefetcher.queueRange(
+                        SlabAllocator.getAddress(getLong(keys.getContent(id) + VALUE_OFFSET)), 4 * Long.BYTES);
             }
         }
     }
@@ -129,24 +120,36 @@ final class TreeTable implements SlotContents {
         return sweeper.sweepSlice(logTime, cutoff);
     }
 
-    @Override
-    public void freeEntries(long slot) {
-        freeTree(slot);
-        KeyRecord.freeRecord(slot, blocks);
+    /** Frees a record's key if it has expired, or moves it to a lower page if it should. Returns whether it did. */
+    boolean sweepRecord(int id, long cutoff) {
+        if (!keys.hasKey(id)) {
+            return false;
+        }
+        if (getNewestTime(keys.getContent(id)) <= cutoff) {
+            freeEntries(keys.getContent(id));
+            keys.removeKey(id);
+            return true;
+        }
+        if (keys.getRecords().isExcess(id)) {
+            long target = keys.getContent(keys.relocateKey(id));
+            RawMemory.copyBytes(keys.getContent(id), target, VALUE_OFFSET + Long.BYTES);
+            keys.getRecords().freeRecord(id);
+            return true;
+        }
+        return false;
     }
 
-    @Override
-    public boolean freeDetachedNodes(int maxNodeCount) {
-        return entries.freeDetachedNodes(maxNodeCount);
-    }
-
-    private void freeTree(long slot) {
-        if (!isInline(slot)) {
-            entries.freeTree(getLong(KeyRecord.getLastWord(slot)));
+    private void freeEntries(long content) {
+        if (!isInline(content)) {
+            entries.freeTree(getLong(content + VALUE_OFFSET));
         }
     }
 
-    private static boolean isInline(long slot) {
-        return KeyRecord.getState(slot) == STATE_INLINE;
+    private static long getNewestTime(long content) {
+        return Descriptor.getNewestTime(getLong(content));
+    }
+
+    private static boolean isInline(long content) {
+        return Descriptor.getKind(getLong(content)) == KIND_INLINE;
     }
 }

@@ -24,18 +24,21 @@ import org.jspecify.annotations.Nullable;
 public final class WindowStore implements AutoCloseable {
     public static final int MAX_PREFETCH_COUNT = 128;
 
+    /** The entries that an edge of a table passes in one step, which takes about 50 microseconds. */
+    private static final int SLICE_ENTRY_COUNT = 1024;
+
     private final Hasher64 hasher;
     private final int columnCount;
     private final Prefetcher prefetcher = new Prefetcher();
+    private final WindowKey key = new WindowKey();
 
     private final int[] prefetchHashes = new int[MAX_PREFETCH_COUNT];
     private WindowTable[] tables;
     private AggregateTable[] otherTables;
     private int prefetchCount;
 
-    /** Whether an add of this batch has asked for totals, which predicts that one of the next batch will. */
-    private boolean addsNeedTotals;
-
+    private long logTime = Long.MIN_VALUE;
+    private long readTime = Long.MIN_VALUE;
     private boolean isClosed;
 
     public WindowStore(List<WindowSpec> windows, long hashSeed) {
@@ -47,9 +50,10 @@ public final class WindowStore implements AutoCloseable {
         otherTables = aggregateTables.toArray(AggregateTable[]::new);
         hasher = Hashing.polymurHash2_0(0, hashSeed);
         tables = new WindowTable[windows.size()];
+        long[] buffer = new long[windows.isEmpty() ? 0 : SLICE_ENTRY_COUNT];
         int firstColumn = 0;
         for (int index = 0; index < tables.length; index++) {
-            tables[index] = new WindowTable(windows.get(index), firstColumn);
+            tables[index] = new WindowTable(windows.get(index), firstColumn, buffer, prefetcher);
             firstColumn += windows.get(index).columnCount();
         }
         columnCount = firstColumn;
@@ -115,39 +119,53 @@ public final class WindowStore implements AutoCloseable {
         if (eventTime > Descriptor.MAX_TIME) {
             throw new IllegalStateException("eventTime=%s exceeds %s".formatted(eventTime, Descriptor.MAX_TIME));
         }
-        addsNeedTotals |= totals != null;
-        beginAccess(addsNeedTotals, logTime);
+        beginAccess(hash, array, offset, length);
+        this.logTime = logTime;
         if (totals != null) {
             Arrays.fill(totals, 0, 2 * columnCount, 0);
         }
         for (WindowTable table : tables) {
-            long slot = table.addEvent((int) hash, array, offset, length, eventTime, values, logTime);
-            if (totals != null) {
-                table.sumEntries(slot, logTime, totals);
-            }
-        }
-    }
-
-    /** Writes a key's totals at {@code asOf}, which is at least every {@code logTime} so far. Changes no state. */
-    public void read(long hash, byte[] array, int offset, int length, long asOf, long[] totals) {
-        // Even for one key, this overlaps the cache misses of its tables and of the lines of a record.
-        prefetch(hash);
-        beginAccess(true, asOf);
-        Arrays.fill(totals, 0, 2 * columnCount, 0);
-        for (WindowTable table : tables) {
-            table.sumEntries(table.getKeys().findSlot((int) hash, array, offset, length), asOf, totals);
+            table.addEvent(key, eventTime, values, logTime, totals);
         }
     }
 
     /**
-     * Does a bounded slice of the work of freeing expired keys, paced by {@code logTime}; costs almost nothing when
-     * none is due. Returns whether more is due, in which case it should be called again soon.
+     * Announces log time, as {@link #add} and {@link #sweep} also do. It affects no result, but lets a {@link #read} at
+     * that time leave the totals for reads at the clock's time alone.
+     */
+    public void setLogTime(long time) {
+        logTime = time;
+    }
+
+    /** Announces the {@code asOf} of coming reads, for {@link #sweep} to prepare. It affects no result. */
+    public void setReadTime(long time) {
+        readTime = time;
+    }
+
+    /**
+     * Writes a key's totals at {@code asOf}, which is at least log time. It changes no later result. Beyond a lookup, it
+     * takes a step per event between the cutoff of {@code asOf} and that of the last read or sweep.
+     */
+    public void read(long hash, byte[] array, int offset, int length, long asOf, long[] totals) {
+        beginAccess(hash, array, offset, length);
+        Arrays.fill(totals, 0, 2 * columnCount, 0);
+        readTime = asOf == logTime ? readTime : asOf;
+        for (WindowTable table : tables) {
+            table.readTotals(key, asOf, asOf == logTime, totals);
+        }
+    }
+
+    /**
+     * Does a bounded slice of the work of freeing what has expired at {@code logTime}, and of preparing for reads at
+     * the last announced or read time. It costs almost nothing when none is due. Returns whether more
+     * is due, in which case it should be called again soon.
      */
     public boolean sweep(long logTime) {
         requireOpen();
+        this.logTime = logTime;
         boolean isBehind = false;
         for (WindowTable table : tables) {
-            isBehind |= table.sweepSlice(logTime);
+            isBehind |= table.sweepSlice(logTime, Math.max(logTime, readTime));
         }
         for (AggregateTable table : otherTables) {
             isBehind |= table.sweepSlice(logTime);
@@ -159,7 +177,7 @@ public final class WindowStore implements AutoCloseable {
     public long getKeyCount() {
         long keyCount = 0;
         for (WindowTable table : tables) {
-            keyCount = Math.max(keyCount, table.getKeys().getKeyCount());
+            keyCount = Math.max(keyCount, table.getKeyCount());
         }
         for (AggregateTable table : otherTables) {
             keyCount = Math.max(keyCount, table.trees.getKeys().getKeyCount());
@@ -189,34 +207,29 @@ public final class WindowStore implements AutoCloseable {
         }
     }
 
-    private void beginAccess(boolean includesSum, long asOf) {
+    private void beginAccess(long hash, byte[] array, int offset, int length) {
         requireOpen();
+        key.wrap(hash, array, offset, length);
         if (prefetchCount > 0) {
-            loadAnnouncedKeys(includesSum, asOf);
+            loadAnnouncedKeys();
         }
     }
 
-    private void loadAnnouncedKeys(boolean includesSum, long asOf) {
-        for (WindowTable table : tables) {
-            table.getKeys().prefetchBuckets(prefetchHashes, prefetchCount, prefetcher);
+    /** Each step loads what the one before it has located, for all tables at once. */
+    private void loadAnnouncedKeys() {
+        for (KeyTable.PrefetchStep step : KeyTable.PREFETCH_STEPS) {
+            for (WindowTable table : tables) {
+                KeyTable keys = table.findKeys();
+                if (keys != null) {
+                    keys.prefetchKeys(step, prefetchHashes, prefetchCount, prefetcher);
+                }
+            }
+            for (AggregateTable table : otherTables) {
+                table.trees.prefetchKeys(step, prefetchHashes, prefetchCount, prefetcher);
+            }
+            prefetcher.drainQueue();
         }
-        for (AggregateTable table : otherTables) {
-            table.trees.getKeys().prefetchBuckets(prefetchHashes, prefetchCount, prefetcher);
-        }
-        prefetcher.drainQueue();
-        for (AggregateTable table : otherTables) {
-            table.trees.prefetchRecords(prefetchHashes, prefetchCount, prefetcher);
-        }
-        for (WindowTable table : tables) {
-            table.prefetchRecords(prefetchHashes, prefetchCount, includesSum, asOf, prefetcher);
-        }
-        prefetcher.drainQueue();
-        for (AggregateTable table : otherTables) {
-            table.trees.prefetchRoots(prefetchHashes, prefetchCount, prefetcher);
-        }
-        prefetcher.drainQueue();
         prefetchCount = 0;
-        addsNeedTotals = false;
     }
 
     /** Access to freed memory would crash the process instead of throwing. */

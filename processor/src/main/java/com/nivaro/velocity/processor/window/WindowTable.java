@@ -1,35 +1,42 @@
 package com.nivaro.velocity.processor.window;
 
-import com.nivaro.velocity.processor.window.tree.BlockCache;
 import com.nivaro.velocity.processor.window.tree.Descriptor;
-import com.nivaro.velocity.processor.window.tree.EntryCodec;
-import com.nivaro.velocity.processor.window.tree.EntryRings;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
-import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import com.nivaro.velocity.processor.window.tree.WindowSpec;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.ToLongFunction;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** The state of all keys for one window length. */
+/**
+ * The state of all keys for one window length. A value is split into three signed digits, and each digit position has its
+ * own {@link SlidingTotals} while any of its events is in the window. Amounts below 2^28 need only the first.
+ */
 final class WindowTable implements AutoCloseable {
+    private static final int DIGIT_COUNT = 3;
+
     private final long windowMillis;
     private final int firstColumn;
     private final int columnCount;
-    private final SlabAllocator allocator = new SlabAllocator();
-    private final BlockCache blocks = new BlockCache(allocator);
-    private final EntryRings rings;
-    private final KeyTable keys;
-    private final TableSweeper sweeper;
     private final TableClock clock;
+    private final EntryCodec codec;
+    private final long[] buffer;
+    private final Prefetcher prefetcher;
+    private final @Nullable SlidingTotals[] totalsByDigit = new SlidingTotals[DIGIT_COUNT];
+
+    /** The cutoff of log time at the last {@link #expireSlice}. */
+    private long expiryCutoff;
 
     /** {@code firstColumn} is the index of this window's first column among those of its store. */
-    WindowTable(WindowSpec window, int firstColumn) {
+    WindowTable(WindowSpec window, int firstColumn, long[] buffer, Prefetcher prefetcher) {
         this.firstColumn = firstColumn;
+        this.buffer = buffer;
+        this.prefetcher = prefetcher;
         windowMillis = window.windowMillis();
         columnCount = window.columnCount();
         clock = new TableClock(new TimeWindow.Sliding(windowMillis, 1));
-        rings = new EntryRings(new EntryCodec(window), blocks);
-        keys = new KeyTable(allocator, rings);
-        sweeper = new TableSweeper(keys, rings, blocks, windowMillis);
+        codec = new EntryCodec(columnCount);
     }
 
     boolean hasAnyColumn(BitSet columns) {
@@ -40,58 +47,114 @@ final class WindowTable implements AutoCloseable {
         return clock;
     }
 
-    KeyTable getKeys() {
-        return keys;
+    /** Returns the keys that an event with small values can have. */
+    @Nullable
+    KeyTable findKeys() {
+        SlidingTotals lowest = totalsByDigit[0];
+        return lowest == null ? null : lowest.getKeys();
     }
 
-    /** Loads the records of the keys with these hashes, whose buckets should be in the cache. */
-    void prefetchRecords(int[] hashes, int hashCount, boolean includesSum, long asOf, Prefetcher prefetcher) {
-        int absentCount = 0;
-        for (int index = 0; index < hashCount; index++) {
-            long slot = keys.findSlotByHash(hashes[index]);
-            if (slot == KeyTable.NOT_FOUND) {
-                absentCount++;
-            } else {
-                rings.prefetchEntries(slot, hashes[index], asOf, includesSum, prefetcher);
-            }
-        }
-        rings.prefetchNewRings(absentCount, prefetcher);
-        rings.completePrefetch(getCutoff(asOf), prefetcher);
+    long getKeyCount() {
+        return listSizes(totals -> totals.getKeys().getKeyCount()).max().orElse(0);
     }
 
     long getAllocatedBytes() {
-        return allocator.getAllocatedBytes();
+        return listSizes(SlidingTotals::getAllocatedBytes).sum();
     }
 
-    /** Returns the key's slot, or {@link KeyTable#NOT_FOUND} if the key is absent and the event has expired. */
-    long addEvent(int hash, byte[] array, int offset, int length, long eventTime, long[] values, long logTime) {
+    /** Adds an event and, unless {@code totals} is null, adds the key's totals at {@code logTime} to that array. */
+    void addEvent(WindowKey key, long eventTime, long[] values, long logTime, long @Nullable [] totals) {
         clock.addEventTime(eventTime);
         long cutoff = getCutoff(logTime);
-        long slot = keys.findSlot(hash, array, offset, length);
-        if (eventTime > cutoff) {
-            if (slot == KeyTable.NOT_FOUND) {
-                slot = keys.insertSlot(hash);
-                rings.createRing(slot, array, offset, length, eventTime);
-            }
-            rings.addEvent(slot, hash, eventTime, values, firstColumn, cutoff);
+        if (cutoff != expiryCutoff) {
+            expireSlice(cutoff);
         }
-        return slot;
+        int lowestId = RecordPool.NO_ID;
+        if (eventTime > cutoff) {
+            boolean hasMoreDigits = codec.encodeEvent(values, firstColumn);
+            lowestId = addDigits(0, key, eventTime, cutoff);
+            for (int digitIndex = 1; hasMoreDigits; digitIndex++) {
+                hasMoreDigits = codec.encodeEvent(codec.getRemainders(), 0);
+                addDigits(digitIndex, key, eventTime, cutoff);
+            }
+        }
+        if (totals != null) {
+            sumTotals(key, lowestId, cutoff, true, totals);
+        }
     }
 
     /** Adds a key's totals at {@code asOf} to this window's columns of {@code totals}. */
-    void sumEntries(long slot, long asOf, long[] totals) {
-        if (slot != KeyTable.NOT_FOUND) {
-            rings.sumEntries(slot, getCutoff(asOf), totals, 2 * firstColumn);
-        }
+    void readTotals(WindowKey key, long asOf, boolean isLogTime, long[] totals) {
+        sumTotals(key, RecordPool.NO_ID, getCutoff(asOf), isLogTime, totals);
     }
 
-    boolean sweepSlice(long logTime) {
-        return sweeper.sweepSlice(logTime, getCutoff(logTime));
+    /** Moves the edges by a slice each, and returns whether either has further to go. */
+    boolean sweepSlice(long logTime, long readTime) {
+        boolean isBehind = expireSlice(getCutoff(logTime));
+        for (SlidingTotals totals : totalsByDigit) {
+            isBehind |= totals != null && totals.moveReadEdge(getCutoff(readTime));
+        }
+        return isBehind;
     }
 
     @Override
     public void close() {
-        allocator.close();
+        for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
+            freeTotals(digitIndex);
+        }
+    }
+
+    private LongStream listSizes(ToLongFunction<SlidingTotals> measure) {
+        return Arrays.stream(totalsByDigit).mapToLong(totals -> totals == null ? 0 : measure.applyAsLong(totals));
+    }
+
+    private boolean expireSlice(long cutoff) {
+        expiryCutoff = cutoff;
+        boolean isBehind = false;
+        for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
+            SlidingTotals totals = totalsByDigit[digitIndex];
+            if (totals != null && totals.getLatestTime() <= cutoff) {
+                freeTotals(digitIndex);
+            } else if (totals != null) {
+                isBehind |= totals.expireSlice(cutoff);
+            }
+        }
+        return isBehind;
+    }
+
+    private void freeTotals(int digitIndex) {
+        SlidingTotals totals = totalsByDigit[digitIndex];
+        if (totals != null) {
+            totals.close();
+            totalsByDigit[digitIndex] = null;
+        }
+    }
+
+    /** Adds the encoded event, and returns the key's id, or {@link RecordPool#NO_ID} if all its digits are 0. */
+    private int addDigits(int digitIndex, WindowKey key, long eventTime, long cutoff) {
+        if (codec.getEntryCount() == 0) {
+            return RecordPool.NO_ID;
+        }
+        SlidingTotals totals = totalsByDigit[digitIndex];
+        if (totals == null) {
+            totals = new SlidingTotals(codec, buffer, prefetcher);
+            totalsByDigit[digitIndex] = totals;
+        }
+        return totals.addEvent(key, eventTime, cutoff);
+    }
+
+    /** {@code lowestId} spares a lookup. It is the key's record in the first totals if that has a live entry. */
+    private void sumTotals(WindowKey key, int lowestId, long cutoff, boolean isLogCutoff, long[] result) {
+        for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
+            SlidingTotals totals = totalsByDigit[digitIndex];
+            if (totals != null && totals.getLatestTime() > cutoff) {
+                int totalsOffset = totals.moveEdge(cutoff, isLogCutoff);
+                int id = digitIndex == 0 && lowestId != RecordPool.NO_ID
+                        ? lowestId
+                        : totals.getKeys().findKey(key);
+                totals.sumTotals(id, totalsOffset, digitIndex * codec.getDigitBits(), result, 2 * firstColumn);
+            }
+        }
     }
 
     private long getCutoff(long asOf) {

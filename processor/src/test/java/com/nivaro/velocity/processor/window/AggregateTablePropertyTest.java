@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -78,6 +79,27 @@ class AggregateTablePropertyTest {
                 }
             }
             assertThat(table.allocator.getAllocatedBytes()).isZero();
+        }
+    }
+
+    @Test
+    void shrinksAfterPeakAlthoughScatteredKeysStayActive() {
+        try (AggregateTable table = createTable(Function.SUM)) {
+            int keyCount = 300_000;
+            for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+                table.addNumber(createKey(15 * keyIndex), logTime - 1, 0, 0, logTime);
+            }
+            long peakBytes = table.allocator.getAllocatedBytes();
+            for (int round = 0; round < 12; round++) {
+                logTime += WINDOW_MILLIS / 3;
+                for (int keyIndex = 0; keyIndex < keyCount; keyIndex += 500) {
+                    events.add(new Event(15 * keyIndex, logTime, keyIndex));
+                    addEvent(table, Function.SUM, events.getLast());
+                }
+                while (table.sweepSlice(logTime)) {}
+                checkKey(table, Function.SUM, 15 * 299_500, logTime);
+            }
+            assertThat(table.allocator.getAllocatedBytes()).isLessThan(peakBytes / 4);
         }
     }
 

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A benchmark's count-and-amount store, driven in prefetched batches as a partition drives it. */
 final class BatchedStore {
+    /** The time from logging an entry to applying it. */
+    static final long READ_AHEAD_MILLIS = 4;
+
     private static final int MAX_BATCH_SIZE = 4096;
 
     /** The size of a sensitive value's hash in the {@code text} encoding. */
@@ -33,9 +36,8 @@ final class BatchedStore {
         return random.nextInt(random.nextInt(200) == 0 ? 5000 : 300);
     }
 
-    /** Returns an amount below 2^14, or up to 10^12 for 0.1%. */
     static long generateAmount(SplittableRandom random) {
-        return random.nextLong(random.nextInt(1000) == 0 ? 1_000_000_000_000L : 1 << 14);
+        return random.nextLong(1 << 14);
     }
 
     void queueEvent(long key, long time, long amount) {
@@ -57,6 +59,7 @@ final class BatchedStore {
     void sweepFully(long logTime, CallTimes sweepTimes) {
         for (boolean isBehind = true; isBehind; ) {
             long startNanos = System.nanoTime();
+            store.setReadTime(logTime + READ_AHEAD_MILLIS);
             isBehind = store.sweep(logTime);
             sweepTimes.recordCall(startNanos);
         }

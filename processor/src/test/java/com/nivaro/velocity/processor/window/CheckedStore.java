@@ -64,9 +64,19 @@ final class CheckedStore implements AutoCloseable {
         eventsByKey.keySet().forEach(key -> checkRead(key, asOf));
     }
 
+    void sweepOnce(long logTime, long readTime) {
+        store.setReadTime(readTime);
+        store.sweep(logTime);
+    }
+
     /** Returns the number of calls that it took to catch up. */
     int sweepFully(long logTime) {
+        return sweepFully(logTime, logTime);
+    }
+
+    int sweepFully(long logTime, long readTime) {
         int callCount = 1;
+        store.setReadTime(readTime);
         while (store.sweep(logTime)) {
             callCount++;
         }

@@ -23,7 +23,6 @@ final class SteadyStateBenchmark {
     private static final double HOT_MERCHANT_SHARE = 0.05;
     private static final double CARD_READS_PER_EVENT = 0.2 / 3;
     private static final double MERCHANT_READS_PER_EVENT = 0.05 / 3;
-    private static final long READ_AHEAD_MILLIS = 4;
 
     /** A shard's other work evicts the processor's cache between entries. */
     private static final int EVICTED_BYTES_PER_EVENT = 1024;
@@ -97,7 +96,7 @@ final class SteadyStateBenchmark {
     }
 
     private void readKeys(int partition, int eventCount, CallTimes readTimes) {
-        long asOf = logTime + READ_AHEAD_MILLIS;
+        long asOf = logTime + BatchedStore.READ_AHEAD_MILLIS;
         for (double due = eventCount * CARD_READS_PER_EVENT; due > random.nextDouble(); due--) {
             cards[partition].readKey(generateRank(CARDS_PER_PARTITION), asOf, totals, readTimes);
         }

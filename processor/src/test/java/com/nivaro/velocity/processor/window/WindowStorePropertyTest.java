@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.window.tree.WindowSpec;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
@@ -13,7 +14,9 @@ import net.jqwik.api.ShrinkingMode;
 class WindowStorePropertyTest {
     private static final long DAY_MILLIS = 86_400_000;
     private static final long[] WINDOW_MILLIS = {1, 2, 50, 1000, 300_000, DAY_MILLIS, 400 * DAY_MILLIS};
-    private static final long[] EXTREME_VALUES = {Long.MIN_VALUE, Long.MAX_VALUE, 0, -1, 127, 128, -128, -129};
+    private static final long[] EXTREME_VALUES = {
+        Long.MIN_VALUE, Long.MAX_VALUE, 0, -1, 2, -2, -3, (1 << 28) - 1, 1 << 28, -(1 << 28), -(1 << 28) - 1
+    };
     private static final int STEP_COUNT = 5000;
 
     @Property(tries = 200, seed = "1", shrinking = ShrinkingMode.OFF)
@@ -40,8 +43,13 @@ class WindowStorePropertyTest {
                     checked.store.prefetch(checked.hashKey(keys.get(random.nextInt(keys.size()))));
                 }
                 switch (random.nextInt(40)) {
-                    case 0 -> checked.store.sweep(logTime);
+                    case 0 -> checked.sweepOnce(logTime, logTime + generateReadAhead(random, windowMillis));
                     case 1 -> checked.checkRead(key, logTime + random.nextLong(2 * windowMillis));
+                    case 2 -> checked.checkRead(key, logTime + generateReadAhead(random, windowMillis));
+                    case 3 -> {
+                        checked.store.setLogTime(logTime);
+                        checked.checkRead(key, logTime);
+                    }
                     default -> {
                         long[] values = IntStream.range(0, checked.getColumnCount())
                                 .mapToLong(column -> generateValue(random, column, irregularPercent))
@@ -52,10 +60,54 @@ class WindowStorePropertyTest {
                 }
             }
             checked.checkAllKeys(logTime);
+            // A table whose events have all expired is freed at once, so a later event keeps the first digit's.
+            logTime += 10_000 * DAY_MILLIS;
+            checked.addEvent(
+                    "last",
+                    logTime,
+                    logTime - 9_999 * DAY_MILLIS,
+                    true,
+                    LongStream.generate(() -> 1).limit(checked.getColumnCount()).toArray());
+            checked.sweepFully(logTime);
+            assertThat(checked.store.getKeyCount()).isOne();
+            checked.checkAllKeys(logTime);
             checked.sweepFully(logTime + 10_000 * DAY_MILLIS);
             assertThat(checked.store.getKeyCount()).isZero();
             assertThat(checked.store.getAllocatedBytes()).isZero();
         }
+    }
+
+    /** Bursts exceed the slices in which edges move, and jumps leave both edges in the middle of their work. */
+    @Property(tries = 40, seed = "1", shrinking = ShrinkingMode.OFF)
+    void matchesModelWhileEdgesLagAndMoveBack(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        long windowMillis = chooseValue(random, 3, 200, 300_000);
+        int keyCount = 1 << random.nextInt(3, 14);
+        long logTime = 1_800_000_000_000L;
+        try (var checked = new CheckedStore(List.of(new WindowSpec(windowMillis, 2)), seed, -1)) {
+            for (int step = 0; step < 150; step++) {
+                logTime += random.nextLong(1 + windowMillis / chooseValue(random, 1, 3, 50, 50, 50));
+                long spreadMillis = chooseValue(random, 1, 1 + windowMillis / 100, windowMillis);
+                for (long count = chooseValue(random, 0, 1, 30, 30, 30, 3000); count > 0; count--) {
+                    String key = "key " + random.nextInt(1 + random.nextInt(keyCount));
+                    long eventTime = logTime - random.nextLong(spreadMillis);
+                    checked.addEvent(key, eventTime, logTime, random.nextInt(500) == 0, 1, generateValue(random, 1, 1));
+                }
+                for (int count = random.nextInt(4); count > 0; count--) {
+                    checked.sweepOnce(logTime, logTime + generateReadAhead(random, windowMillis));
+                }
+                for (int count = random.nextInt(4); count > 0; count--) {
+                    long asOf = logTime + generateReadAhead(random, windowMillis);
+                    checked.checkRead("key " + random.nextInt(1 + random.nextInt(keyCount)), asOf);
+                }
+            }
+            checked.checkAllKeys(logTime + windowMillis / 2);
+            checked.checkAllKeys(logTime);
+        }
+    }
+
+    private static long generateReadAhead(SplittableRandom random, long windowMillis) {
+        return random.nextLong(1 + chooseValue(random, 0, 5, windowMillis / 10, windowMillis));
     }
 
     /** Keys differ in few bytes, and zero bytes test the padding. */

@@ -52,13 +52,56 @@ class WindowStoreTest {
     }
 
     @Test
-    void mergesEventsOfEqualTime() {
+    void storesEventOfDenseKeyInUnderTwelveBytes() {
         try (var checked = new CheckedStore(WINDOW)) {
-            for (int count = 0; count < 200_000; count++) {
-                checked.addEvent("key", START_TIME - random.nextInt(2000), START_TIME, false, 1, random.nextInt(9999));
+            for (int count = 0; count < 1_000_000; count++) {
+                long logTime = START_TIME + count / 100;
+                checked.addEvent("key", logTime - random.nextInt(300), logTime, false, 1, random.nextInt(9999));
             }
-            checked.checkRead("key", START_TIME + WINDOW_MILLIS - 1000);
-            assertThat(checked.store.getAllocatedBytes()).isLessThan(200_000);
+            checked.checkRead("key", START_TIME + WINDOW_MILLIS + 1000);
+            assertThat(checked.store.getAllocatedBytes()).isLessThan(1_000_000 * 12);
+        }
+    }
+
+    @Test
+    void sweepPreparesReadsOfIdleStoreInSlicesWithoutExpiringEvents() {
+        try (var checked = new CheckedStore(WINDOW)) {
+            long logTime = START_TIME + 50_000;
+            for (long time = START_TIME; time <= logTime; time++) {
+                checked.addEvent("key " + time % 100, time, time, false, 1, time % 999);
+            }
+            long readTime = logTime + WINDOW_MILLIS - 10_000;
+            assertThat(checked.sweepFully(logTime, readTime)).isGreaterThan(30);
+            checked.checkAllKeys(readTime);
+            // Totals at log time neither use nor move the edge of reads.
+            checked.addEvent("key 1", START_TIME, logTime + 1, true, 1, 5);
+            checked.store.setLogTime(logTime + WINDOW_MILLIS - 49_990);
+            checked.checkAllKeys(logTime + WINDOW_MILLIS - 49_990);
+            assertThat(checked.sweepFully(logTime + WINDOW_MILLIS - 49_990, readTime))
+                    .isOne();
+            checked.checkAllKeys(readTime);
+        }
+    }
+
+    @Test
+    void shrinksAfterPeakAlthoughScatteredKeysStayActive() {
+        try (var checked = new CheckedStore(WINDOW)) {
+            int keyCount = 300_000;
+            for (int key = 0; key < keyCount; key++) {
+                checked.addEvent("key " + key, START_TIME, START_TIME, false, 1, key);
+            }
+            long peakBytes = checked.store.getAllocatedBytes();
+            long logTime = START_TIME;
+            for (int round = 0; round < 12; round++) {
+                logTime += WINDOW_MILLIS / 3;
+                for (int key = 0; key < keyCount; key += 500) {
+                    checked.addEvent("key " + key, logTime, logTime, true, 1, key);
+                }
+                checked.checkRead("key 299500", logTime + WINDOW_MILLIS / 2);
+                checked.sweepFully(logTime);
+            }
+            assertThat(checked.store.getKeyCount()).isEqualTo(keyCount / 500);
+            assertThat(checked.store.getAllocatedBytes()).isLessThan(peakBytes / 4);
         }
     }
 
@@ -77,7 +120,8 @@ class WindowStoreTest {
             for (int count = 0; count < 30; count++) {
                 checked.checkRead("key", logTime + random.nextLong(WINDOW_MILLIS));
             }
-            assertThat(checked.sweepFully(logTime + WINDOW_MILLIS)).isGreaterThan(4);
+            assertThat(checked.sweepFully(logTime + WINDOW_MILLIS - 1000)).isGreaterThan(4);
+            checked.sweepFully(logTime + WINDOW_MILLIS);
             assertThat(checked.store.getAllocatedBytes()).isZero();
         }
     }
@@ -113,7 +157,7 @@ class WindowStoreTest {
         try (var checked = new CheckedStore(WINDOW)) {
             assertThat(checked.store.getAllocatedBytes()).isZero();
             checked.addEvent("key", START_TIME, START_TIME, true, 1, 2);
-            assertThat(checked.store.getAllocatedBytes()).isEqualTo(2048);
+            assertThat(checked.store.getAllocatedBytes()).isEqualTo(1024);
         }
     }
 

@@ -29,14 +29,6 @@ public final class BlockCache {
         return handles[sizeClass][--handleCounts[sizeClass]];
     }
 
-    /** Queues the cached blocks that the next {@code blockCount} allocations of {@code byteCount} will return. */
-    public void prefetchBlocks(int byteCount, int blockCount, Prefetcher prefetcher) {
-        int sizeClass = SlabAllocator.getSizeClass(byteCount);
-        for (int index = Math.max(0, handleCounts[sizeClass] - blockCount); index < handleCounts[sizeClass]; index++) {
-            prefetcher.queueWord(SlabAllocator.getAddress(handles[sizeClass][index]));
-        }
-    }
-
     /** {@code byteCount} is the requested or the usable size of the block. */
     public void freeBlock(long handle, int byteCount) {
         int sizeClass = SlabAllocator.getSizeClass(byteCount);
@@ -55,6 +47,14 @@ public final class BlockCache {
     /** Schedules the return of all cached blocks, which would otherwise keep their slabs allocated for ever. */
     public void requestFlush() {
         unflushedClassCount = handles.length;
+    }
+
+    /** For an owner that has no periodic {@link #requestFlush}: flushes a slice while the allocator can shrink. */
+    public void flushIfSparse() {
+        if (slabs.isSparse()) {
+            requestFlush();
+            flushSlice();
+        }
     }
 
     /** Returns the blocks of one size class to the slabs if a flush is in progress, and whether it did. */

@@ -1,11 +1,10 @@
 package com.nivaro.velocity.processor.window.tree;
 
 /**
- * Describes a node of an {@link EntryTree} in the 64 bits that precede its handle, so that expiry and routing do
- * not have to load the node.
+ * Describes the entries of a key in 64 bits, so that expiry does not have to load them.
  *
  * <pre>
- * | newest time: 48 | height: 8 | item count: 8 |
+ * | newest time: 48 | kind: 16 |
  * </pre>
  */
 public final class Descriptor {
@@ -14,19 +13,15 @@ public final class Descriptor {
 
     private Descriptor() {}
 
-    static long encodeDescriptor(long newestTime, int height, int itemCount) {
-        return newestTime << 16 | (long) height << 8 | itemCount;
+    public static long encodeDescriptor(long newestTime, int kind) {
+        return newestTime << Character.SIZE | kind;
     }
 
-    static long getNewestTime(long descriptor) {
-        return descriptor >> 16;
+    public static long getNewestTime(long descriptor) {
+        return descriptor >> Character.SIZE;
     }
 
-    static int getHeight(long descriptor) {
-        return (int) descriptor >>> 8 & 0xFF;
-    }
-
-    static int getItemCount(long descriptor) {
-        return (int) descriptor & 0xFF;
+    public static int getKind(long descriptor) {
+        return (char) descriptor;
     }
 }

@@ -145,11 +145,6 @@ public final class SlabAllocator implements AutoCloseable {
         return 4 * (stepBits - ALIGNMENT_BITS) + ((byteCount - 1) >>> stepBits);
     }
 
-    static int getClassBytes(int sizeClass) {
-        int extraStepBits = Math.max(0, (sizeClass >>> 2) - 1);
-        return (sizeClass - 4 * extraStepBits + 1) << (ALIGNMENT_BITS + extraStepBits);
-    }
-
     private Slab selectSlab(int blockBytes) {
         int partialIndex = ensurePartialSlabs(blockBytes).nextSetBit(0);
         int emptyIndex = emptySlabs.nextSetBit(0);

@@ -16,6 +16,9 @@ public final class Words {
         if (remainingBytes >= Long.BYTES) {
             return LittleEndian.getLong(array, offset);
         }
+        if (remainingBytes > 0 && offset + Long.BYTES <= array.length) {
+            return LittleEndian.getLong(array, offset) & ~(-1L << (remainingBytes * Byte.SIZE));
+        }
         long word = 0;
         for (int index = 0; index < remainingBytes; index++) {
             word |= (array[offset + index] & 0xFFL) << (index * Byte.SIZE);

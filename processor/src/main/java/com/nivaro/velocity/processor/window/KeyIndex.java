@@ -1,0 +1,203 @@
+package com.nivaro.velocity.processor.window;
+
+import static com.nivaro.velocity.processor.window.KeyBucket.EMPTY_TAG;
+import static com.nivaro.velocity.processor.window.KeyBucket.encodeTag;
+import static com.nivaro.velocity.processor.window.KeyBucket.getId;
+import static com.nivaro.velocity.processor.window.KeyBucket.matchTags;
+import static com.nivaro.velocity.processor.window.KeyBucket.matchUsedSlots;
+import static com.nivaro.velocity.processor.window.RecordPool.NO_ID;
+import static com.nivaro.velocity.processor.window.SegmentDirectory.getPosition;
+import static java.lang.Integer.numberOfTrailingZeros;
+
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
+import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Maps hashes to record ids by extendible hashing, so that growing or shrinking rehashes at most two segments of 64 KiB.
+ * A tag's position selects the segment, and its mixed bits start linear probing among the segment's {@link KeyBucket}s.
+ */
+final class KeyIndex {
+    private static final int MIN_SEGMENT_BYTES = 256;
+    private static final int MAX_SEGMENT_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
+
+    private final SlabAllocator allocator;
+    private final RecordPool records;
+
+    /** Has no segment while there is no key. */
+    private final SegmentDirectory directory;
+
+    /** Common to all segments; less than the maximum only while there is one. */
+    private int segmentBytes;
+
+    private long keyCount;
+
+    KeyIndex(SlabAllocator allocator, RecordPool records) {
+        this.allocator = allocator;
+        this.records = records;
+        directory = new SegmentDirectory(allocator);
+    }
+
+    long getKeyCount() {
+        return keyCount;
+    }
+
+    void prefetchBucket(int hash, Prefetcher prefetcher) {
+        if (keyCount > 0) {
+            prefetcher.queueWord(directory.getAddress(getPosition(encodeTag(hash))) + getHomeOffset(encodeTag(hash)));
+        }
+    }
+
+    /** Returns the id of a key, or {@link RecordPool#NO_ID}. A null {@code key} matches every record of the hash. */
+    int findKey(int hash, @Nullable WindowKey key) {
+        if (keyCount == 0) {
+            return NO_ID;
+        }
+        int tag = encodeTag(hash);
+        long segment = directory.getAddress(getPosition(tag));
+        int homeOffset = getHomeOffset(tag);
+        int offset = homeOffset;
+        do {
+            long bucket = segment + offset;
+            for (int slots = matchTags(bucket, tag); slots != 0; slots &= slots - 1) {
+                int id = getId(bucket, numberOfTrailingZeros(slots));
+                if (key == null || KeyRecord.hasKey(records.getAddress(id), key)) {
+                    return id;
+                }
+            }
+            if (!KeyBucket.hasOverflow(bucket)) {
+                break;
+            }
+            offset = getNextOffset(offset);
+        } while (offset != homeOffset);
+        return NO_ID;
+    }
+
+    void insertId(int hash, int id) {
+        if (keyCount == 0) {
+            segmentBytes = MIN_SEGMENT_BYTES;
+            directory.installSegment(0, 0, segmentBytes);
+        }
+        int tag = encodeTag(hash);
+        while (directory.getKeyCount(getPosition(tag)) >= getMaxKeysPerSegment()) {
+            growSegment(directory.getFirstPosition(getPosition(tag)));
+        }
+        keyCount++;
+        claimSlot(tag, id);
+    }
+
+    /** Replaces an id of the index, or removes it if {@code nextId} is {@link RecordPool#NO_ID}. */
+    void replaceId(int hash, int id, int nextId) {
+        int tag = encodeTag(hash);
+        long position = getPosition(tag);
+        long segment = directory.getAddress(position);
+        int offset = getHomeOffset(tag);
+        while (!tryReplaceId(segment + offset, tag, id, nextId)) {
+            if (!KeyBucket.hasOverflow(segment + offset)) {
+                throw new IllegalStateException("the key index lacks id=%s with hash=%s".formatted(id, hash));
+            }
+            KeyBucket.addOverflow(segment + offset, nextId == NO_ID ? -1 : 0);
+            offset = getNextOffset(offset);
+        }
+        if (nextId == NO_ID) {
+            directory.addKeyCount(position, -1);
+            if (--keyCount == 0) {
+                directory.clearDirectory();
+            } else {
+                mergeSparseSegments(directory.getFirstPosition(position));
+            }
+        }
+    }
+
+    /** Visits the ids of the segment that covers {@code position}, and returns the position after that segment. */
+    long visitSegment(long position, IntConsumer visitor) {
+        if (keyCount == 0) {
+            return SegmentDirectory.POSITION_COUNT;
+        }
+        long address = directory.getAddress(position);
+        for (long bucket = address; bucket < address + segmentBytes; bucket += KeyBucket.BYTES) {
+            for (int slots = matchUsedSlots(bucket); slots != 0; slots &= slots - 1) {
+                visitor.accept(getId(bucket, numberOfTrailingZeros(slots)));
+            }
+        }
+        return directory.getFirstPosition(position) + directory.getPositionCount(position);
+    }
+
+    private static boolean tryReplaceId(long bucket, int tag, int id, int nextId) {
+        for (int slots = matchTags(bucket, tag); slots != 0; slots &= slots - 1) {
+            if (getId(bucket, numberOfTrailingZeros(slots)) == id) {
+                KeyBucket.setSlot(bucket, numberOfTrailingZeros(slots), nextId == NO_ID ? EMPTY_TAG : tag, nextId);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private int getMaxKeysPerSegment() {
+        return segmentBytes / KeyBucket.BYTES * KeyBucket.SLOT_COUNT * 3 / 4;
+    }
+
+    /** The keys of a segment share the high bits of their tags, so a multiplication moves the low bits up. */
+    private int getHomeOffset(int tag) {
+        return (int) ((Integer.toUnsignedLong(tag * 0x9E3779B9) * segmentBytes) >>> Integer.SIZE) & -KeyBucket.BYTES;
+    }
+
+    private int getNextOffset(int offset) {
+        return (offset + KeyBucket.BYTES) & (segmentBytes - 1);
+    }
+
+    private void claimSlot(int tag, int id) {
+        long position = getPosition(tag);
+        long segment = directory.getAddress(position);
+        int offset = getHomeOffset(tag);
+        for (; matchTags(segment + offset, EMPTY_TAG) == 0; offset = getNextOffset(offset)) {
+            KeyBucket.addOverflow(segment + offset, 1);
+        }
+        KeyBucket.setSlot(segment + offset, numberOfTrailingZeros(matchTags(segment + offset, EMPTY_TAG)), tag, id);
+        directory.addKeyCount(position, 1);
+    }
+
+    private void growSegment(long firstPosition) {
+        long handle = directory.getHandle(firstPosition);
+        int previousBytes = segmentBytes;
+        if (segmentBytes < MAX_SEGMENT_BYTES) {
+            segmentBytes *= 2;
+            directory.installSegment(0, 0, segmentBytes);
+        } else {
+            int depth = directory.getDepth(firstPosition) + 1;
+            directory.installSegment(firstPosition, depth, segmentBytes);
+            directory.installSegment(firstPosition + directory.getPositionCount(firstPosition), depth, segmentBytes);
+        }
+        rehashSegment(handle, previousBytes);
+    }
+
+    /** Merges once per call, which bounds the work; later removals continue. */
+    private void mergeSparseSegments(long firstPosition) {
+        int depth = directory.getDepth(firstPosition);
+        long siblingPosition = firstPosition ^ directory.getPositionCount(firstPosition);
+        if (depth == 0
+                || directory.getKeyCount(firstPosition) + directory.getKeyCount(siblingPosition)
+                        > getMaxKeysPerSegment() / 2
+                || directory.getDepth(siblingPosition) != depth) {
+            return;
+        }
+        long handle = directory.getHandle(firstPosition);
+        long siblingHandle = directory.getHandle(siblingPosition);
+        directory.installSegment(Math.min(firstPosition, siblingPosition), depth - 1, segmentBytes);
+        rehashSegment(handle, segmentBytes);
+        rehashSegment(siblingHandle, segmentBytes);
+    }
+
+    /** Moves the keys of a segment that has left the directory to its replacements, and frees it. */
+    private void rehashSegment(long handle, int byteCount) {
+        long address = SlabAllocator.getAddress(handle);
+        for (long bucket = address; bucket < address + byteCount; bucket += KeyBucket.BYTES) {
+            for (int slots = matchUsedSlots(bucket); slots != 0; slots &= slots - 1) {
+                int slot = numberOfTrailingZeros(slots);
+                claimSlot(KeyBucket.getTag(bucket, slot), getId(bucket, slot));
+            }
+        }
+        allocator.freeBlock(handle);
+    }
+}

@@ -1,0 +1,175 @@
+package com.nivaro.velocity.processor.window;
+
+import static com.nivaro.velocity.processor.memory.RawMemory.getInt;
+import static com.nivaro.velocity.processor.memory.RawMemory.putInt;
+import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
+
+import com.nivaro.velocity.processor.memory.RawMemory;
+import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import java.util.Arrays;
+import java.util.BitSet;
+
+/**
+ * Records of one size in pages of 64 KiB. A record's id is {@code | page: 19 | index: 11 |}. Allocation prefers the
+ * lowest page, and an empty page is freed. The first page starts small and moves as it grows, so an address is valid
+ * until the next allocation. The first word of a free record is 0, and its bytes from 16 on are kept.
+ */
+final class RecordPool {
+    /** Page 0 is never used. */
+    static final int NO_ID = 0;
+
+    static final int ID_BITS = 30;
+    static final int FIRST_PAGE = 1;
+
+    private static final int INDEX_BITS = 11;
+    private static final int INDEX_MASK = (1 << INDEX_BITS) - 1;
+    private static final int PAGE_BYTES = SlabAllocator.MAX_BLOCK_BYTES;
+    private static final int MIN_PAGE_BYTES = 256;
+    private static final int NEXT_FREE_OFFSET = Long.BYTES;
+    private static final int MAX_CACHED_IDS = 256;
+
+    private final SlabAllocator allocator;
+    private final int recordBytes;
+    private final int recordsPerPage;
+    private final BitSet fullPages = new BitSet();
+
+    /** Freed records, which are in the processor's cache but still count in {@link #usedCounts}. */
+    private final int[] cachedIds = new int[MAX_CACHED_IDS];
+
+    private long[] addresses = {};
+    private long[] handles = {};
+    private int[] usedCounts = {};
+    private int[] freeListHeads = {};
+    private int cachedCount;
+    private int firstPageBytes;
+
+    /** Every page before it is full. */
+    private int lowestOpenPage = FIRST_PAGE;
+
+    private int recordCount;
+    private long freedPageCount;
+
+    /** The pages before this id have room for twice the number of records. */
+    private int firstExcessId;
+
+    /** {@code recordBytes} is at least 32. */
+    RecordPool(SlabAllocator allocator, int recordBytes) {
+        this.allocator = allocator;
+        this.recordBytes = recordBytes;
+        recordsPerPage = PAGE_BYTES / recordBytes;
+        firstExcessId = getFirstId(FIRST_PAGE + 1);
+    }
+
+    static int getFirstId(int page) {
+        return page << INDEX_BITS;
+    }
+
+    long getAddress(int id) {
+        return addresses[id >>> INDEX_BITS] + (long) (id & INDEX_MASK) * recordBytes;
+    }
+
+    /** While this number is unchanged, every id that was valid still has an address. */
+    long getFreedPageCount() {
+        return freedPageCount;
+    }
+
+    /** Returns a number above that of every page. */
+    int getPageLimit() {
+        return addresses.length;
+    }
+
+    /** Returns the number of used and free records of a page. */
+    int getCapacity(int page) {
+        return addresses[page] == 0 ? 0 : page == FIRST_PAGE ? firstPageBytes / recordBytes : recordsPerPage;
+    }
+
+    /** Returns whether a record should be replaced by a new one, so that the pool can shrink. */
+    boolean isExcess(int id) {
+        return id >= firstExcessId;
+    }
+
+    int allocateRecord() {
+        recordCount++;
+        if (cachedCount > 0) {
+            return cachedIds[--cachedCount];
+        }
+        updateExcessId();
+        int page = fullPages.nextClearBit(lowestOpenPage);
+        lowestOpenPage = page;
+        if (page >= addresses.length || usedCounts[page] == getCapacity(page)) {
+            allocatePage(page);
+        }
+        int id = freeListHeads[page];
+        if (id == NO_ID) {
+            // With no freed record, the used records are a prefix of the page.
+            id = getFirstId(page) + usedCounts[page];
+        } else {
+            freeListHeads[page] = getInt(getAddress(id) + NEXT_FREE_OFFSET);
+        }
+        if (++usedCounts[page] == recordsPerPage) {
+            fullPages.set(page);
+        }
+        return id;
+    }
+
+    void freeRecord(int id) {
+        recordCount--;
+        putLong(getAddress(id), 0);
+        if (cachedCount < MAX_CACHED_IDS && !isExcess(id) && recordCount > 0) {
+            cachedIds[cachedCount++] = id;
+            return;
+        }
+        returnToPage(id);
+        int previousExcessId = firstExcessId;
+        updateExcessId();
+        while (cachedCount > 0 && (firstExcessId < previousExcessId || recordCount == 0)) {
+            returnToPage(cachedIds[--cachedCount]);
+        }
+    }
+
+    private void updateExcessId() {
+        firstExcessId =
+                (int) Math.min(1 << ID_BITS, (FIRST_PAGE + 1 + 2L * recordCount / recordsPerPage) << INDEX_BITS);
+    }
+
+    private void returnToPage(int id) {
+        int page = id >>> INDEX_BITS;
+        putInt(getAddress(id) + NEXT_FREE_OFFSET, freeListHeads[page]);
+        freeListHeads[page] = id;
+        fullPages.clear(page);
+        lowestOpenPage = Math.min(lowestOpenPage, page);
+        if (--usedCounts[page] == 0) {
+            allocator.freeBlock(handles[page]);
+            freedPageCount++;
+            addresses[page] = 0;
+            freeListHeads[page] = NO_ID;
+        }
+    }
+
+    /** Allocates a page of zeros, or doubles the first page. */
+    private void allocatePage(int page) {
+        if (page >>> (ID_BITS - INDEX_BITS) != 0) {
+            throw new IllegalStateException("a key table cannot grow beyond recordCount=%s".formatted(recordCount));
+        }
+        if (page >= addresses.length) {
+            addresses = Arrays.copyOf(addresses, 2 * page);
+            handles = Arrays.copyOf(handles, 2 * page);
+            usedCounts = Arrays.copyOf(usedCounts, 2 * page);
+            freeListHeads = Arrays.copyOf(freeListHeads, 2 * page);
+        }
+        int usedBytes = usedCounts[page] * recordBytes;
+        int byteCount = PAGE_BYTES;
+        if (page == FIRST_PAGE) {
+            byteCount = Math.max(MIN_PAGE_BYTES, 2 * Integer.highestOneBit(usedBytes + recordBytes - 1));
+            firstPageBytes = byteCount;
+        }
+        long handle = allocator.allocateBlock(byteCount);
+        RawMemory.zeroBytes(SlabAllocator.getAddress(handle), byteCount);
+        if (usedBytes > 0) {
+            RawMemory.copyBytes(addresses[page], SlabAllocator.getAddress(handle), usedBytes);
+            allocator.freeBlock(handles[page]);
+        }
+        handles[page] = handle;
+        addresses[page] = SlabAllocator.getAddress(handle);
+    }
+}
