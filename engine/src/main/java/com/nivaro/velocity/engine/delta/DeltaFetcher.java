@@ -19,6 +19,10 @@ final class DeltaFetcher {
 
     private static final int MAX_CREDIT_BYTES = 2 * Outbox.BLOCK_BYTES;
     private static final int TYPICAL_DELTA_BYTES = 32;
+
+    /** A request costs its source a scan of its log, so even small ones are limited to 64 at a time. */
+    private static final int MIN_RESERVED_DELTAS = 32;
+
     private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** What one owner lacks of one source. */
@@ -40,7 +44,10 @@ final class DeltaFetcher {
 
         private int estimateBatchBytes() {
             long deltaCount = announcedSequence - receiver.getLoggedSequence(source);
-            return Math.clamp(deltaCount, 0, Outbox.BLOCK_BYTES / TYPICAL_DELTA_BYTES) * TYPICAL_DELTA_BYTES;
+            return deltaCount <= 0
+                    ? 0
+                    : Math.clamp(deltaCount, MIN_RESERVED_DELTAS, Outbox.BLOCK_BYTES / TYPICAL_DELTA_BYTES)
+                            * TYPICAL_DELTA_BYTES;
         }
     }
 

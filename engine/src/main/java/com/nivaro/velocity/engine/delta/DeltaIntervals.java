@@ -12,6 +12,7 @@ final class DeltaIntervals {
 
     private static final long MIN_TICK_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
     private static final long TICK_NANOS_PER_PARTITION = TimeUnit.MICROSECONDS.toNanos(8);
+    private static final long MIN_TRIM_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
     private static final long TRIM_NANOS_PER_PARTITION = TimeUnit.MILLISECONDS.toNanos(2);
 
     private DeltaIntervals() {}
@@ -23,6 +24,6 @@ final class DeltaIntervals {
 
     /** Returns the time between reports of deliveries, and between trims. Only those name every pair of partitions. */
     static long getTrimNanos(ClusterLayout layout) {
-        return Math.max(BACKGROUND_NANOS, layout.getPartitionCount() * TRIM_NANOS_PER_PARTITION);
+        return Math.max(MIN_TRIM_NANOS, layout.getPartitionCount() * TRIM_NANOS_PER_PARTITION);
     }
 }

@@ -4,12 +4,11 @@ import com.nivaro.velocity.engine.checkpoint.ReplicaState;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.PeerMessenger;
 import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.processor.delta.NewRuns;
 import com.nivaro.velocity.processor.delta.Outbox;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.processor.delta.RunEntry;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -61,7 +60,6 @@ final class DeltaSource {
         }
         publishedOffset = state.getOffset();
         publishedRaftRound = raft.getConfirmedRound();
-        NewRuns runs = state.getOutbox().getNewRuns();
         if (replicaState.getQuarantineReason() == null) {
             statement.source = partition;
             statement.endOffset = publishedOffset;
@@ -70,9 +68,8 @@ final class DeltaSource {
             for (Feed feed : feeds) {
                 beginStatement(feed, state.getOutbox(), canSendDeltas);
             }
-            writeRuns(runs, subscribersByDestination);
         }
-        runs.clear();
+        writeRuns(state.getOutbox().takeNewRuns(new ByteReader()), subscribersByDestination);
     }
 
     private void beginStatement(Feed feed, Outbox outbox, boolean canSendDeltas) {
@@ -84,32 +81,26 @@ final class DeltaSource {
         if (statement.provenRound == Instants.NEVER && (!canSendDeltas || feed.sentOffset == publishedOffset)) {
             return;
         }
-        subscriber.takesRuns =
-                canSendDeltas && feed.sentOffset == outbox.getNewRuns().getStartOffset();
+        subscriber.takesRuns = canSendDeltas && feed.sentOffset == outbox.getNewRunsOffset();
         statement.startOffset = subscriber.takesRuns ? feed.sentOffset : 0;
-        statement.write(subscriber.statements);
+        subscriber.itemsPrefixOffset = statement.writeHeader(subscriber.statements);
         feed.sentOffset = publishedOffset;
         if (!subscriber.takesRuns) {
-            writeSummary(subscriber.destinations, outbox, subscriber.statements);
+            subscriber.destinations.stream()
+                    .filter(destination -> outbox.getLastSequence(destination) > 0)
+                    .forEach(destination -> RunEntry.writeSummaryNotice(
+                            destination, outbox.getLastSequence(destination), subscriber.statements));
+            subscriber.statements.endLengthPrefix(subscriber.itemsPrefixOffset);
         }
     }
 
-    private static void writeSummary(BitSet destinations, Outbox outbox, ByteWriter writer) {
-        destinations.stream()
-                .filter(destination -> outbox.getLastSequence(destination) > 0)
-                .forEach(destination -> NewRuns.writeSummaryNotice(
-                        outbox.getLastSequence(destination),
-                        writer.writeVarLong(Statement.createTag(destination, false))));
-        writer.writeVarLong(Statement.END_TAG);
-    }
-
-    private void writeRuns(NewRuns runs, Subscriber[][] subscribersByDestination) {
-        for (int destination = runs.moveToNext(); destination >= 0; destination = runs.moveToNext()) {
+    private void writeRuns(ByteReader entries, Subscriber[][] subscribersByDestination) {
+        RunEntry entry = new RunEntry();
+        while (entries.hasRemaining()) {
+            int destination = entry.read(entries).getDestination();
             for (Subscriber subscriber : subscribersByDestination[destination]) {
                 if (subscriber.takesRuns) {
-                    boolean hasRun = subscriber.ownedDestinations.get(destination);
-                    runs.writeItem(
-                            hasRun, subscriber.statements.writeVarLong(Statement.createTag(destination, hasRun)));
+                    entry.write(subscriber.ownedDestinations.get(destination), subscriber.statements);
                 }
             }
         }
@@ -117,7 +108,7 @@ final class DeltaSource {
             Subscriber subscriber = feed.subscriber;
             if (subscriber.takesRuns) {
                 subscriber.takesRuns = false;
-                subscriber.statements.writeVarLong(Statement.END_TAG);
+                subscriber.statements.endLengthPrefix(subscriber.itemsPrefixOffset);
             }
             if (subscriber.statements.getSize() > MAX_MESSAGE_BYTES) {
                 subscriber.sendStatements(messenger);

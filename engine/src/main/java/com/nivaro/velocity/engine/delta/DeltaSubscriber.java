@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.processor.delta.DeltaRun;
+import com.nivaro.velocity.processor.delta.RunEntry;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -27,6 +28,9 @@ final class DeltaSubscriber {
     private final List<DeltaDestination> destinations = new ArrayList<>();
     private final @Nullable DeltaDestination[] destinationsByPartition;
     private final Statement statement = new Statement();
+    private final ByteReader items = new ByteReader();
+    private final RunEntry entry = new RunEntry();
+    private final ByteReader encodedRun = new ByteReader();
     private final DeltaRun run = new DeltaRun();
 
     /** The sources whose statements have had a gap since their last summary. */
@@ -92,20 +96,22 @@ final class DeltaSubscriber {
         if (body.readLong() != id) {
             return;
         }
+        long commonRound = proofs.getCommonRound();
         while (body.hasRemaining()) {
-            statement.read(context, body);
+            statement.read(context, body, items);
             int source = statement.source;
             if (statement.provenRound != Instants.NEVER) {
                 suppliers.recordProof(source, fromNodeId, statement.provenRound, nowNanos);
             }
             if (proofs.isContradictedBy(statement)) {
                 resetSource(source);
+                commonRound = Instants.NEVER;
             }
             if (statement.endOffset >= proofs.getAnnouncedOffset(source)) {
                 suppliers.recordSender(source, fromNodeId, nowNanos);
             }
             knownSources.set(source);
-            receiveItems(body, nowNanos);
+            receiveItems(commonRound, nowNanos);
             if (statement.startOffset <= proofs.getAnnouncedOffset(source)) {
                 proofs.recordStatement(statement);
                 if (statement.startOffset == 0) {
@@ -118,30 +124,25 @@ final class DeltaSubscriber {
         }
     }
 
-    private void receiveItems(ByteReader body, long nowNanos) {
-        for (int tag = body.readVarInt(); tag != Statement.END_TAG; tag = body.readVarInt()) {
-            int partition = Statement.getDestination(tag);
-            long lastSequence = body.readCounter();
-            int fingerprintBytes = body.readVarInt();
-            int fingerprintsOffset = body.skipBytes(fingerprintBytes);
-            if (partition < 0
-                    || partition >= destinationsByPartition.length
-                    || (Statement.hasRun(tag) && run.read(body).getSource() != statement.source)) {
-                throw new MalformedDataException(
-                        "the statement of source=%s has an invalid item with tag=%s".formatted(statement.source, tag));
+    private void receiveItems(long commonRound, long nowNanos) {
+        while (items.hasRemaining()) {
+            int partition = entry.read(items).getDestination();
+            if (partition >= destinationsByPartition.length
+                    || (entry.hasRun() && run.read(entry.wrapRun(encodedRun)).getSource() != statement.source)) {
+                throw new MalformedDataException("the statement of source=%s has an invalid item for destination=%s"
+                        .formatted(statement.source, partition));
             }
             DeltaDestination destination = destinationsByPartition[partition];
             if (destination == null) {
                 continue;
             }
-            destination.notices.addNotice(
-                    statement.source, lastSequence, body.getArray(), fingerprintsOffset, fingerprintBytes);
+            destination.notices.addNotice(statement.source, entry, commonRound);
             DeltaReceiver receiver = destination.receiver;
             if (receiver != null) {
-                if (Statement.hasRun(tag)) {
+                if (entry.hasRun()) {
                     receiver.receiveRun(run, statement.schemaVersion, nowNanos);
                 }
-                receiver.recordNotice(statement.source, lastSequence);
+                receiver.recordNotice(statement.source, entry.getLastSequence());
             }
         }
     }

@@ -11,11 +11,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * That is the same on all replicas of the source, so a subscriber can continue one replica's statements with another's.
  * A <em>summary</em> starts at offset 0.
  *
- * <p>An item is a tag, a notice of {@code NewRuns} and, if the tag says so, the run. {@link #END_TAG} ends the items.
+ * <p>The header ends with the {@code i32} size of the items, each of which is a {@code RunEntry}.
  */
 final class Statement {
-    static final int END_TAG = 0;
-
     int source;
     long startOffset;
     long endOffset;
@@ -26,31 +24,23 @@ final class Statement {
     /** Unless it is {@link Instants#NEVER}: everything acknowledged before this round started is at or before the end. */
     long provenRound;
 
-    static int createTag(int destination, boolean hasRun) {
-        return (destination + 1) << 1 | (hasRun ? 1 : 0);
-    }
-
-    static int getDestination(int tag) {
-        return (tag >>> 1) - 1;
-    }
-
-    static boolean hasRun(int tag) {
-        return (tag & 1) != 0;
-    }
-
-    void read(ShardContext context, ByteReader body) {
+    /** Advances {@code body} past the statement, and wraps {@code items} around its items. */
+    void read(ShardContext context, ByteReader body, ByteReader items) {
         source = context.readPartition(body);
         startOffset = body.readCounter();
         endOffset = startOffset + body.readCounter();
         schemaVersion = body.readCounter();
         provenRound = body.readBoolean() ? body.readLong() : Instants.NEVER;
+        body.readFrame(items);
     }
 
-    void write(ByteWriter body) {
+    /** Returns the offset to pass to {@link ByteWriter#endLengthPrefix} after the items. */
+    int writeHeader(ByteWriter body) {
         body.writeVarLong(source).writeVarLong(startOffset).writeVarLong(endOffset - startOffset);
         body.writeVarLong(schemaVersion).writeBoolean(provenRound != Instants.NEVER);
         if (provenRound != Instants.NEVER) {
             body.writeLong(provenRound);
         }
+        return body.beginLengthPrefix();
     }
 }

@@ -21,6 +21,8 @@ final class Subscriber {
     /** Whether the last of {@link #statements} is incomplete, and takes the new runs of its source. */
     boolean takesRuns;
 
+    int itemsPrefixOffset;
+
     Subscriber(int nodeId, long id) {
         this.nodeId = nodeId;
         this.id = id;

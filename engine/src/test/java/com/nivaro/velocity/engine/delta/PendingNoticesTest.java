@@ -6,6 +6,8 @@ import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.host.TestStates;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.delta.KeyFingerprints;
+import com.nivaro.velocity.processor.delta.RunEntry;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -106,11 +108,14 @@ class PendingNoticesTest {
     }
 
     private void announce(long round, long offset, long lastSequence, char... keys) {
-        ByteWriter fingerprints = new ByteWriter();
+        ByteWriter notice = new ByteWriter()
+                .writeInt(16 + 2 * keys.length)
+                .writeInt((2 * keys.length) << 16)
+                .writeLong(lastSequence);
         for (char key : keys) {
-            fingerprints.writeByte(key).writeByte(0);
+            notice.writeByte(key).writeByte(0);
         }
-        notices.addNotice(1, lastSequence, fingerprints.getArray(), 0, fingerprints.getSize());
+        notices.addNotice(1, new RunEntry().read(new ByteReader(notice.toByteArray())), proofs.getCommonRound());
         proofs.recordStatement(createStatement(1, round, offset));
     }
 

@@ -1,27 +1,28 @@
 package com.nivaro.velocity.engine.host;
 
-import java.util.ArrayDeque;
-import java.util.Arrays;
-import com.nivaro.velocity.protocol.codec.ByteReader;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.engine.Shard;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ClusterLayout;
-import java.util.function.Consumer;
+import com.nivaro.velocity.protocol.PartitionOwner;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.FoundingReplicas;
-import java.util.List;
+import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogStorage;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import com.nivaro.velocity.protocol.PartitionOwner;
-import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.raft.context.RaftOptions;
-import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
-import com.nivaro.velocity.processor.schema.Schema;
-import com.nivaro.velocity.engine.Shard;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
 /** The host of one real {@link Shard} in {@link ClusterBenchmark}. Its disk keeps nothing and syncs after one tick. */
 final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage, LogStorage {
     final int nodeId;
@@ -46,12 +47,15 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
         long seed = 100L * nodeId + shardIndex;
         // Checkpoints free the recent records.
         EngineOptions options = EngineOptions.DEFAULTS.withCheckpointIntervalNanos(TimeUnit.SECONDS.toNanos(3));
-        ShardConfig config = new ShardConfig(layout, nodeId, shardIndex, shardCount, seed, RaftOptions.DEFAULTS, options);
+        ShardConfig config =
+                new ShardConfig(layout, nodeId, shardIndex, shardCount, seed, RaftOptions.DEFAULTS, options);
         shard = new Shard(config, this, List.of());
         for (int partition : layout.getPartitions(nodeId, shardIndex, shardCount)) {
             PartitionState state = new PartitionState(schema, partition, layout.getPartitionCount(), seed, null);
-            RecoveredLog log = new RecoveredLog(FoundingReplicas.encodeHardState(), List.of(), RecoveredLog.Condition.VERIFIED);
-            shard.addReplica(new RecoveredPartition(partition, new RestoredCheckpoint(RecoveryPoint.EMPTY, state), log, this));
+            RecoveredLog log =
+                    new RecoveredLog(FoundingReplicas.encodeHardState(), List.of(), RecoveredLog.Condition.VERIFIED);
+            shard.addReplica(
+                    new RecoveredPartition(partition, new RestoredCheckpoint(RecoveryPoint.EMPTY, state), log, this));
         }
     }
 

@@ -1,21 +1,22 @@
 package com.nivaro.velocity.engine.host;
 
-import java.util.ArrayList;
-import java.util.Arrays;
+import com.nivaro.velocity.processor.memory.NativeMemory;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.frame.FrameType;
-import java.util.stream.IntStream;
-import java.util.List;
-import com.nivaro.velocity.processor.memory.NativeMemory;
-import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
-import com.nivaro.velocity.processor.schema.Schema;
-import java.util.SplittableRandom;
-import java.util.UUID;
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
 /**
  * Measures the engine's CPU time per authorization and node: three nodes of three shards on one thread, in virtual time,
  * without sockets and disks. Each shard runs once per 0.5 ms, and zones are 1 ms apart. The traffic has the skew and the
@@ -173,7 +174,8 @@ final class ClusterBenchmark {
 
     private void writeRequests() {
         int partition = drawCard();
-        ByteWriter append = beginRequest(FrameType.APPEND, 0, partition).writeVarLong(0).writeByte(0);
+        ByteWriter append =
+                beginRequest(FrameType.APPEND, 0, partition).writeVarLong(0).writeByte(0);
         PackedText.write(append, new UUID(random.nextLong(), random.nextLong()).toString());
         append.writeBytes(key.getArray(), 0, key.getSize());
         drawMerchant();

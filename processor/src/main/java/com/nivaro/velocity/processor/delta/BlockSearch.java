@@ -33,12 +33,13 @@ public final class BlockSearch {
     /** Returns whether {@code value}, the record of {@link #findNextKey}, is the block. Otherwise narrows the search. */
     public boolean checkRecord(byte @Nullable [] value) {
         long previousSequence = Long.MAX_VALUE;
+        RunEntry entry = new RunEntry();
         DeltaRun run = new DeltaRun();
         ByteReader encodedRun = new ByteReader();
         // Blocks are deleted in order, so a missing one precedes all others.
         ByteReader entries = value == null ? new ByteReader() : OutboxRecord.openEntries(value);
         while (entries.hasRemaining() && run.lastSequence <= afterSequence) {
-            run.read(RunBuffer.readEntry(entries, encodedRun));
+            run.read(entry.read(entries).wrapRun(encodedRun));
             previousSequence = Math.min(previousSequence, run.previousSequence);
         }
         if (run.lastSequence <= afterSequence) {

@@ -4,7 +4,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 
 /**
- * The start of a batch, which is a copy of part of one queue of an outbox. The {@linkplain DeltaRun runs} that follow
+ * The start of a batch, which is a copy of an outbox's oldest runs after a sequence number. The {@linkplain DeltaRun runs} that follow
  * have the deltas after {@code previousSequence}, up to {@code lastSequence}.
  *
  * @param schemaVersion the revision of the source. The destination needs at least this one to read the deltas.

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.processor.delta;
 
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -21,9 +20,8 @@ public final class KeyFingerprints {
         return (char) Math.max((char) keyHash, ANY_KEY + 1);
     }
 
-    static void writeFingerprint(char fingerprint, ByteWriter list) {
-        int offset = list.reserveBytes(Character.BYTES);
-        CHARS.set(list.getArray(), offset, fingerprint);
+    static void putFingerprint(byte[] array, int offset, char fingerprint) {
+        CHARS.set(array, offset, fingerprint);
     }
 
     /** Returns whether the list from {@code start} to {@code end} can match {@code fingerprint}. An empty list can. */

@@ -6,62 +6,46 @@ import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.BiConsumer;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The deltas that this partition has produced for secondary keys, numbered from 1 for each destination. Those of one
- * log entry form a {@link DeltaRun} per destination. Beyond a limit in memory the oldest runs of the longest queue
- * become {@linkplain OutboxRecord records}, which the next checkpoint writes once ({@code journal/delta-streams.md}).
+ * log entry form a {@link DeltaRun} per destination. All runs go to one log in native memory, which normally is only
+ * appended to and trimmed. What outgrows it moves to the {@link Backlogs}, and from there to disk with the next
+ * checkpoint ({@code journal/delta-streams.md}).
  */
 public final class Outbox implements AutoCloseable {
-    /** Several times what a partition collects between two trims at the peak rate. */
-    public static final int DEFAULT_MEMORY_LIMIT_BYTES = 2 << 20;
+    /** Half of it holds what 500,000 deltas per second add between two trims, and fits one huge page. */
+    public static final int DEFAULT_MEMORY_LIMIT_BYTES = 2560 * 1024;
 
     /** The size of a spilled block, and of the batch that a destination fetches. */
     public static final int BLOCK_BYTES = 32 * 1024;
 
-    private static final int MAX_FREE_RUNS = 64;
-
-    /** The deltas of the entry being applied for one destination. */
-    private static final class OpenRun {
-        final ByteWriter deltas = new ByteWriter();
-        final ByteWriter fingerprints = new ByteWriter();
-        DeltaType type = DeltaType.EVENT;
-        int destination;
-        long sourceOffset;
-    }
+    /** Beyond this size the new runs are dropped, and their destinations fetch them. */
+    private static final int MAX_NEW_BYTES = 512 * 1024;
 
     private final int partition;
-    private final DeltaQueue[] queues;
-    private final BiConsumer<byte[], ByteWriter> recordSink;
-    private final NewRuns newRuns = new NewRuns();
-    private final DeltaRun header = new DeltaRun();
-
-    /** The first {@link #openRunCount} are in use. */
-    private final List<OpenRun> openRuns = new ArrayList<>();
-
-    private final @Nullable OpenRun[] openRunByDestination;
-    private int openRunCount;
+    private final OpenRuns openRuns;
+    private final ByteWriter newRuns = new ByteWriter();
+    private final RunBuffer log = new RunBuffer();
+    private final Backlogs backlogs;
+    private final long[] trimmedSequences;
     private int memoryLimitBytes = DEFAULT_MEMORY_LIMIT_BYTES;
-    private boolean hasLongQueue;
+    private long newRunsOffset;
+    private long completedOffset;
     private long schemaVersion;
-    private long memoryBytes;
-    private long spilledBytes;
 
     /** {@code recordSink} copies the key and the value of a spilled block. */
     public Outbox(int partition, int partitionCount, long schemaVersion, BiConsumer<byte[], ByteWriter> recordSink) {
         this.partition = partition;
         this.schemaVersion = schemaVersion;
-        this.recordSink = recordSink;
-        queues = new DeltaQueue[partitionCount];
-        Arrays.setAll(queues, _ -> new DeltaQueue());
-        openRunByDestination = new OpenRun[partitionCount];
+        openRuns = new OpenRuns(partition, partitionCount);
+        backlogs = new Backlogs(recordSink);
+        trimmedSequences = new long[partitionCount];
     }
 
     public int getPartition() {
@@ -72,99 +56,89 @@ public final class Outbox implements AutoCloseable {
         this.schemaVersion = schemaVersion;
     }
 
-    /** The limit is local to a replica. One queue may use half of it. */
+    /** The limit is local to a replica. The log gets half of it, and the buffers of the backlogs share the rest. */
     public void setMemoryLimitBytes(int limitBytes) {
         memoryLimitBytes = limitBytes;
     }
 
     public long getLastSequence(int destination) {
-        return queues[destination].lastSequence;
+        return openRuns.getLastSequence(destination);
     }
 
     public long getTrimmedSequence(int destination) {
-        return queues[destination].trimmedSequence;
+        return trimmedSequences[destination];
     }
 
-    /** Returns the encoded size of the deltas that have not been trimmed, in memory and spilled. */
+    /** Returns the size of the runs that are kept, in memory and spilled. It is 0 once all are trimmed. */
     public long getSizeBytes() {
-        return memoryBytes + spilledBytes;
+        return log.getSizeBytes() + backlogs.getBufferBytes() + backlogs.getSpilledBytes();
     }
 
     public long getSpilledBytes() {
-        return spilledBytes;
+        return backlogs.getSpilledBytes();
     }
 
     public List<Integer> listSpilledDestinations() {
-        return IntStream.range(0, queues.length)
-                .filter(destination -> queues[destination].getSpilledBytes() > 0)
-                .boxed()
-                .toList();
+        return backlogs.listSpilledDestinations();
     }
 
-    /** Returns {@code RecordExpiry#trimmedOutboxOffset} for the state at {@code offset}. */
+    /** Returns an offset, at most the state's {@code offset}, such that all blocks spilled at or before it are trimmed. */
     public long getTrimmedOffset(long offset) {
-        long trimmedOffset = offset;
-        for (DeltaQueue queue : queues) {
-            if (queue.spilled != null) {
-                trimmedOffset = Math.min(trimmedOffset, queue.spilled.getTrimmedOffset());
-            }
-        }
-        return trimmedOffset;
+        return Math.min(offset, backlogs.getTrimmedOffset());
     }
 
-    public NewRuns getNewRuns() {
-        return newRuns;
+    /** Returns the offset after which {@link #takeNewRuns} has the runs of all commands. */
+    public long getNewRunsOffset() {
+        return newRunsOffset;
+    }
+
+    /** Wraps {@code reader} around a {@link RunEntry} for each run since the last call. It is valid until the next apply. */
+    public ByteReader takeNewRuns(ByteReader reader) {
+        reader.wrap(newRuns.getArray(), 0, newRuns.getSize());
+        clearNewRuns();
+        return reader;
     }
 
     /** Queues the window input in a range of {@code array} for the partition of the encoded key in another range. */
     public void addDelta(
             DeltaType type, byte[] array, int keyOffset, int keyLength, int offset, int length, long sourceOffset) {
         long keyHash = ClusterLayout.hashKey(array, keyOffset, keyLength);
-        int destination = ClusterLayout.findPartition(keyHash, queues.length);
-        beginDelta(destination, type, KeyFingerprints.fromKeyHash(keyHash), sourceOffset)
-                .writeBytes(array, offset, length);
+        int destination = ClusterLayout.findPartition(keyHash, trimmedSequences.length);
+        openRuns.addDelta(destination, type, KeyFingerprints.fromKeyHash(keyHash), array, offset, length, sourceOffset);
     }
 
     /** Queues a {@link DeltaType#BACKFILL} for every partition. */
     public void broadcastDelta(long sourceOffset, ByteWriter input) {
-        for (int destination = 0; destination < queues.length; destination++) {
-            beginDelta(destination, DeltaType.BACKFILL, KeyFingerprints.ANY_KEY, sourceOffset)
-                    .writeBytes(input.getArray(), 0, input.getSize());
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            addUnkeyedDelta(destination, input.getArray(), 0, input.getSize(), sourceOffset);
         }
     }
 
     /** Numbers and queues the deltas of the entry that ends at {@code offset}. No getter shows them before. */
     public void completeEntry(long offset) {
-        for (int index = 0; index < openRunCount; index++) {
-            OpenRun run = openRuns.get(index);
-            closeRun(run);
-            openRunByDestination[run.destination] = null;
+        completedOffset = offset;
+        int start = newRuns.getSize();
+        openRuns.closeRuns(newRuns);
+        log.addEntries(newRuns.getArray(), start, newRuns.getSize() - start);
+        if (newRuns.getSize() > MAX_NEW_BYTES) {
+            clearNewRuns();
         }
-        openRunCount = 0;
-        if (openRuns.size() > MAX_FREE_RUNS) {
-            openRuns.subList(MAX_FREE_RUNS, openRuns.size()).clear();
-        }
-        newRuns.completeEntry(offset);
-        while (hasLongQueue || memoryBytes > memoryLimitBytes) {
-            spillLongestQueue(offset);
-        }
+        limitLog();
     }
 
     /** Returns null unless the first untrimmed delta after {@code afterSequence} is in a spilled block. */
     public @Nullable BlockSearch createBlockSearch(int destination, long afterSequence) {
-        DeltaQueue queue = queues[destination];
-        long sequence = Math.max(afterSequence, queue.trimmedSequence);
-        return queue.spilled == null || sequence >= queue.spilled.getLastSequence()
-                ? null
-                : queue.spilled.createSearch(destination, sequence);
+        return backlogs.createSearch(destination, Math.max(afterSequence, trimmedSequences[destination]));
     }
 
-    /** Writes a batch of the runs in memory that end after {@code afterSequence}, and returns its last sequence number. */
+    /** Writes a batch of the untrimmed runs in memory that end after {@code afterSequence}, and returns its last number. */
     public long writeBatch(int destination, long afterSequence, int maxBytes, ByteWriter writer) {
+        long sequence = Math.max(afterSequence, trimmedSequences[destination]);
         ByteWriter entries = new ByteWriter();
-        queues[destination].copyEntries(afterSequence, maxBytes, entries);
-        return writeEntries(
-                destination, afterSequence, new ByteReader(entries.getArray(), 0, entries.getSize()), writer);
+        if (sequence < getLastSequence(destination) && backlogs.copyEntries(destination, sequence, maxBytes, entries)) {
+            log.copyEntries(destination, sequence, maxBytes, entries);
+        }
+        return writeEntries(destination, sequence, new ByteReader(entries.getArray(), 0, entries.getSize()), writer);
     }
 
     /** Like {@link #writeBatch}, from the {@code record} that a {@link BlockSearch} has found. */
@@ -174,8 +148,8 @@ public final class Outbox implements AutoCloseable {
 
     public void writeTrimCommand(long[] sequenceByDestination, ByteWriter entry) {
         int prefixOffset = CommandType.TRIM.beginCommand(entry);
-        for (int destination = 0; destination < queues.length; destination++) {
-            if (sequenceByDestination[destination] > queues[destination].trimmedSequence) {
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            if (sequenceByDestination[destination] > trimmedSequences[destination]) {
                 entry.writeVarLong(destination).writeVarLong(sequenceByDestination[destination]);
             }
         }
@@ -184,139 +158,128 @@ public final class Outbox implements AutoCloseable {
 
     public void applyTrimCommand(ByteReader command) {
         while (command.hasRemaining()) {
-            DeltaQueue queue = queues[command.readVarInt()];
-            countBytes(queue, -1);
-            queue.trimDeltas(command.readVarLong(), memoryLimitBytes / queues.length);
-            countBytes(queue, 1);
+            int destination = command.readVarInt();
+            long sequence = Math.min(command.readVarLong(), getLastSequence(destination));
+            trimmedSequences[destination] = Math.max(trimmedSequences[destination], sequence);
         }
+        log.removeTrimmedEntries(trimmedSequences);
+        backlogs.trimRuns(trimmedSequences);
     }
 
-    /** Returns the parts of the outbox's section. They hold the runs in memory, and only a summary of the others. */
+    /** Returns the parts of the outbox's section: its numbers, a summary of the spilled blocks, and the runs in memory. */
     public List<byte[]> encodeCheckpoint() {
-        List<byte[]> parts = new ArrayList<>();
-        ByteWriter part = new ByteWriter(BLOCK_BYTES);
-        for (DeltaQueue queue : queues) {
-            queue.writeCheckpoint(part);
-            // Small arrays stay off the collector's slow path for large objects.
-            if (part.getSize() >= BLOCK_BYTES) {
-                parts.add(part.toByteArray());
-                part.clear();
-            }
+        ByteWriter numbers = new ByteWriter();
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            numbers.writeVarLong(getLastSequence(destination)).writeVarLong(trimmedSequences[destination]);
         }
-        parts.add(part.toByteArray());
+        backlogs.writeBlocks(numbers);
+        List<byte[]> parts = new ArrayList<>();
+        parts.add(numbers.writeVarLong(backlogs.getBufferBytes() + log.getSizeBytes())
+                .toByteArray());
+        backlogs.copyBuffers(parts);
+        log.copyContent(parts);
         return parts;
     }
 
     /** Restores the section of a checkpoint at {@code offset}. */
     public void restoreCheckpoint(ByteReader metadata, boolean isReleased, long offset) {
-        for (int destination = 0; destination < queues.length; destination++) {
+        completedOffset = offset;
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
             if (isReleased) {
-                restoreReleasedQueue(destination, metadata, offset);
+                restoreReleasedQueue(destination, metadata);
             } else {
-                queues[destination].restoreCheckpoint(metadata);
-                countBytes(queues[destination], 1);
+                openRuns.setLastSequence(destination, metadata.readCounter());
+                trimmedSequences[destination] = metadata.readCounter();
             }
         }
-        newRuns.completeEntry(offset);
-        newRuns.clear();
+        if (!isReleased) {
+            backlogs.restoreBlocks(metadata, trimmedSequences.length);
+            backlogs.trimRuns(trimmedSequences);
+            restoreEntries(metadata.readSizedBytes());
+        }
+        clearNewRuns();
     }
 
     @Override
     public void close() {
-        Arrays.stream(queues).forEach(DeltaQueue::close);
+        log.close();
+        backlogs.close();
+    }
+
+    static int requireDestination(int destination, int partitionCount) {
+        if (destination >= partitionCount) {
+            throw new MalformedDataException(
+                    "the outbox has destination=%s of %s".formatted(destination, partitionCount));
+        }
+        return destination;
+    }
+
+    private void addUnkeyedDelta(int destination, byte[] array, int offset, int length, long sourceOffset) {
+        openRuns.addDelta(
+                destination, DeltaType.BACKFILL, KeyFingerprints.ANY_KEY, array, offset, length, sourceOffset);
+    }
+
+    private void clearNewRuns() {
+        newRuns.clear();
+        newRunsOffset = completedOffset;
+    }
+
+    private void limitLog() {
+        while (log.getSizeBytes() > memoryLimitBytes / 2) {
+            int blockBytes = Math.min(BLOCK_BYTES, memoryLimitBytes / 2 / trimmedSequences.length);
+            backlogs.takeFirstEntry(log, blockBytes, completedOffset);
+            log.removeTrimmedEntries(trimmedSequences);
+        }
+    }
+
+    /** The log reads its entries without checking them. */
+    private void restoreEntries(byte[] entries) {
+        RunEntry entry = new RunEntry();
+        DeltaRun run = new DeltaRun();
+        ByteReader encodedRun = new ByteReader();
+        ByteReader reader = new ByteReader(entries);
+        while (reader.hasRemaining()) {
+            int start = reader.getOffset();
+            requireDestination(entry.read(reader).getDestination(), trimmedSequences.length);
+            run.read(entry.wrapRun(encodedRun));
+            log.addEntries(entries, start, reader.getOffset() - start);
+            limitLog();
+        }
     }
 
     /** Release 0.1.0 stored the trimmed index and sequence number, and each delta after the increase of its offset. */
-    private void restoreReleasedQueue(int destination, ByteReader metadata, long offset) {
-        DeltaQueue queue = queues[destination];
-        queue.lastIndex = metadata.readCounter();
-        queue.trimmedSequence = metadata.readCounter();
-        queue.lastSequence = queue.trimmedSequence;
+    private void restoreReleasedQueue(int destination, ByteReader metadata) {
+        metadata.readCounter();
+        trimmedSequences[destination] = metadata.readCounter();
+        openRuns.setLastSequence(destination, trimmedSequences[destination]);
         long sourceOffset = 0;
         for (int remainingCount = metadata.readCount(); remainingCount > 0; remainingCount--) {
             long increase = metadata.readCounter();
             if (increase > 0) {
-                completeEntry(offset);
+                completeEntry(completedOffset);
             }
             sourceOffset += increase;
             int start = metadata.getOffset();
             metadata.skipBytes(metadata.readVarInt());
-            beginDelta(destination, DeltaType.BACKFILL, KeyFingerprints.ANY_KEY, sourceOffset)
-                    .writeBytes(metadata.getArray(), start, metadata.getOffset() - start);
+            addUnkeyedDelta(destination, metadata.getArray(), start, metadata.getOffset() - start, sourceOffset);
         }
-        completeEntry(offset);
-    }
-
-    /** Returns the buffer to which the caller appends one delta. */
-    private ByteWriter beginDelta(int destination, DeltaType type, char keyFingerprint, long sourceOffset) {
-        OpenRun run = openRunByDestination[destination];
-        if (run == null) {
-            if (openRunCount == openRuns.size()) {
-                openRuns.add(new OpenRun());
-            }
-            run = openRuns.get(openRunCount++);
-            run.destination = destination;
-            openRunByDestination[destination] = run;
-        } else if (run.type != type) {
-            closeRun(run);
-        }
-        run.type = type;
-        run.sourceOffset = sourceOffset;
-        KeyFingerprints.writeFingerprint(keyFingerprint, run.fingerprints);
-        return run.deltas;
-    }
-
-    private void closeRun(OpenRun run) {
-        DeltaQueue queue = queues[run.destination];
-        header.source = partition;
-        header.type = run.type;
-        header.deltaCount = run.fingerprints.getSize() / Character.BYTES;
-        header.sourceOffset = run.sourceOffset;
-        queue.assignSequences(header);
-        memoryBytes -= queue.getMemoryBytes();
-        newRuns.addRun(run.destination, header, run.deltas, run.fingerprints, queue);
-        memoryBytes += queue.getMemoryBytes();
-        hasLongQueue |= queue.getMemoryBytes() > memoryLimitBytes / 2;
-        run.deltas.clear();
-        run.fingerprints.clear();
-    }
-
-    private void spillLongestQueue(long offset) {
-        int destination = 0;
-        for (int other = 1; other < queues.length; other++) {
-            destination = queues[other].getMemoryBytes() > queues[destination].getMemoryBytes() ? other : destination;
-        }
-        DeltaQueue queue = queues[destination];
-        hasLongQueue = queue.getMemoryBytes() > memoryLimitBytes / 2;
-        if (hasLongQueue || memoryBytes > memoryLimitBytes) {
-            countBytes(queue, -1);
-            ByteWriter value = OutboxRecord.writeHeader(offset, new ByteWriter());
-            long lastSequence = queue.copyEntries(0, BLOCK_BYTES, value);
-            queue.removeEntries(lastSequence, memoryLimitBytes / queues.length);
-            SpilledBlocks spilled = Objects.requireNonNullElseGet(queue.spilled, SpilledBlocks::new);
-            queue.spilled = spilled;
-            long blockNumber = spilled.addBlock(lastSequence, offset, value.getSize());
-            recordSink.accept(OutboxRecord.createKey(destination, blockNumber), value);
-            countBytes(queue, 1);
-        }
-    }
-
-    private void countBytes(DeltaQueue queue, int sign) {
-        memoryBytes += (long) sign * queue.getMemoryBytes();
-        spilledBytes += sign * queue.getSpilledBytes();
+        completeEntry(completedOffset);
     }
 
     private long writeEntries(int destination, long afterSequence, ByteReader entries, ByteWriter writer) {
         ByteWriter runs = new ByteWriter(entries.getRemaining());
-        ByteReader encodedRun = new ByteReader();
-        long previousSequence = Math.max(afterSequence, queues[destination].trimmedSequence);
-        long lastSequence = previousSequence;
+        RunEntry entry = new RunEntry();
+        ByteReader run = new ByteReader();
+        long previousSequence = afterSequence;
+        long lastSequence = afterSequence;
         while (entries.hasRemaining()) {
-            int start = RunBuffer.readEntry(entries, encodedRun).getOffset();
-            if (header.read(encodedRun).lastSequence > afterSequence) {
-                previousSequence = runs.isEmpty() ? header.previousSequence : previousSequence;
-                lastSequence = header.lastSequence;
-                runs.writeBytes(entries.getArray(), start, encodedRun.getOffset() - start);
+            if (entry.read(entries).getLastSequence() > afterSequence) {
+                if (runs.isEmpty()) {
+                    previousSequence = new DeltaRun().read(entry.wrapRun(run)).previousSequence;
+                }
+                lastSequence = entry.getLastSequence();
+                entry.wrapRun(run);
+                runs.writeBytes(run.getArray(), run.getOffset(), run.getRemaining());
             }
         }
         new DeltaBatchHeader(partition, destination, previousSequence, lastSequence, schemaVersion).write(writer);

@@ -2,19 +2,14 @@ package com.nivaro.velocity.processor.delta;
 
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.memory.RawMemory;
-import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.lang.foreign.MemorySegment;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A FIFO of encoded {@linkplain DeltaRun runs} in one block of native memory. An entry is the {@code i32} length of a
- * run, its {@code i64} last sequence number and the run, so that a trim decodes nothing. Checkpoints and spilled blocks
- * hold copies of entries.
- */
-sealed class RunBuffer implements AutoCloseable permits DeltaQueue {
-    private static final int PREFIX_BYTES = Integer.BYTES + Long.BYTES;
-    private static final int MIN_CAPACITY = 256;
+/** A FIFO of {@linkplain RunEntry entries} in one block of native memory. */
+final class RunBuffer implements AutoCloseable {
+    private static final int MIN_CAPACITY = 1024;
 
     private @Nullable MemorySegment block;
     private long address;
@@ -22,61 +17,76 @@ sealed class RunBuffer implements AutoCloseable permits DeltaQueue {
     private int start;
     private int end;
 
-    /** Advances {@code entries} past one entry, and returns {@code run} wrapped around its run. */
-    static ByteReader readEntry(ByteReader entries, ByteReader run) {
-        int length = entries.readInt();
-        entries.readLong();
-        return run.wrap(entries.getArray(), entries.skipBytes(length), length);
-    }
-
-    final int getMemoryBytes() {
+    int getSizeBytes() {
         return end - start;
     }
 
-    final void addRun(long lastSequence, byte[] array, int offset, int length) {
-        if (end + PREFIX_BYTES + length > capacity) {
-            resizeFor(getMemoryBytes() + PREFIX_BYTES + length);
+    /** Adds the whole entries in a range of {@code array}. */
+    void addEntries(byte[] array, int offset, int length) {
+        if (end + length > capacity) {
+            makeRoom(getSizeBytes() + length);
         }
-        RawMemory.putInt(address + end, length);
-        RawMemory.putLong(address + end + Integer.BYTES, lastSequence);
-        RawMemory.putBytes(address + end + PREFIX_BYTES, array, offset, length);
-        end += PREFIX_BYTES + length;
+        if (length > 0) {
+            RawMemory.putBytes(address + end, array, offset, length);
+            end += length;
+        }
     }
 
-    /**
-     * Copies the entries that end after {@code afterSequence}, and returns the last sequence number in them, or else
-     * {@code afterSequence}. They exceed {@code maxBytes} only if the first one does.
-     */
-    final long copyEntries(long afterSequence, int maxBytes, ByteWriter writer) {
-        int first = findEntryAfter(afterSequence);
-        int next = first;
-        long lastSequence = afterSequence;
-        while (next < end && (next == first || getNextEntry(next) - first <= maxBytes)) {
-            lastSequence = getLastSequence(next);
-            next = getNextEntry(next);
-        }
-        copyRange(first, next, writer);
+    /** Returns the destination of the first entry, which must exist. */
+    int getFirstDestination() {
+        return getDestination(start);
+    }
+
+    /** Removes the first entry, which must exist, and copies it to {@code writer}. Returns its last sequence number. */
+    long takeFirstEntry(ByteWriter writer) {
+        long lastSequence = getLastSequence(start);
+        copyRange(start, getNextEntry(start), writer);
+        start = getNextEntry(start);
         return lastSequence;
     }
 
-    final void copyAllEntries(ByteWriter writer) {
-        copyRange(start, end, writer);
+    /** Removes entries from the front for as long as they end at or before the sequence number of their destination. */
+    void removeTrimmedEntries(long[] trimmedSequences) {
+        while (start < end && getLastSequence(start) <= trimmedSequences[getDestination(start)]) {
+            start = getNextEntry(start);
+        }
     }
 
-    /** Removes the entries that end at or before {@code sequence}, and gives up unused capacity above {@code keptBytes}. */
-    final void removeEntries(long sequence, int keptBytes) {
-        start = findEntryAfter(sequence);
-        if (start == end) {
-            start = 0;
-            end = 0;
+    /**
+     * Copies the entries for {@code destination} that end after {@code afterSequence}. Returns false if it has stopped
+     * before one that would take a {@code writer} that is not empty beyond {@code maxBytes}.
+     */
+    boolean copyEntries(int destination, long afterSequence, int maxBytes, ByteWriter writer) {
+        for (int entry = start; entry < end; entry = getNextEntry(entry)) {
+            if (getDestination(entry) == destination && getLastSequence(entry) > afterSequence) {
+                if (!writer.isEmpty() && getNextEntry(entry) - entry > maxBytes - writer.getSize()) {
+                    return false;
+                }
+                copyRange(entry, getNextEntry(entry), writer);
+            }
         }
-        if (capacity > Math.max(keptBytes, MIN_CAPACITY) && getMemoryBytes() < capacity / 8) {
+        return true;
+    }
+
+    /** Adds the content to {@code parts} in small arrays, which stay off the collector's path for large objects. */
+    void copyContent(List<byte[]> parts) {
+        for (int offset = start; offset < end; offset += Outbox.BLOCK_BYTES) {
+            parts.add(RawMemory.getBytes(address + offset, Math.min(Outbox.BLOCK_BYTES, end - offset)));
+        }
+    }
+
+    /** Gives up capacity that is far above the size. */
+    void shrinkBlock() {
+        if (start == end) {
+            close();
+        } else if (capacity > MIN_CAPACITY && getSizeBytes() < capacity / 8) {
             moveEntries(capacity / 2);
         }
     }
 
+    /** Frees the memory. The buffer can be used again. */
     @Override
-    public final void close() {
+    public void close() {
         if (block != null) {
             NativeMemory.free(block);
         }
@@ -87,7 +97,7 @@ sealed class RunBuffer implements AutoCloseable permits DeltaQueue {
     }
 
     /** Leaves a quarter of the block free, so that a byte is moved at most three times on average. */
-    private void resizeFor(int requiredBytes) {
+    private void makeRoom(int requiredBytes) {
         int newCapacity = Math.max(capacity, MIN_CAPACITY);
         while (requiredBytes > newCapacity - newCapacity / 4) {
             newCapacity = Math.multiplyExact(newCapacity, 2);
@@ -96,7 +106,7 @@ sealed class RunBuffer implements AutoCloseable permits DeltaQueue {
     }
 
     private void moveEntries(int newCapacity) {
-        int size = getMemoryBytes();
+        int size = getSizeBytes();
         MemorySegment target = block != null && newCapacity == capacity ? block : NativeMemory.allocate(newCapacity);
         if (block != null) {
             MemorySegment.copy(block, start, target, 0, size);
@@ -113,24 +123,18 @@ sealed class RunBuffer implements AutoCloseable permits DeltaQueue {
 
     private void copyRange(int from, int to, ByteWriter writer) {
         int offset = writer.reserveBytes(to - from);
-        if (to > from) {
-            RawMemory.getBytes(address + from, writer.getArray(), offset, to - from);
-        }
-    }
-
-    private int findEntryAfter(long sequence) {
-        int entry = start;
-        while (entry < end && getLastSequence(entry) <= sequence) {
-            entry = getNextEntry(entry);
-        }
-        return entry;
+        RawMemory.getBytes(address + from, writer.getArray(), offset, to - from);
     }
 
     private int getNextEntry(int entry) {
-        return entry + PREFIX_BYTES + RawMemory.getInt(address + entry);
+        return entry + RawMemory.getInt(address + entry);
+    }
+
+    private int getDestination(int entry) {
+        return RawMemory.getChar(address + entry + RunEntry.DESTINATION_OFFSET);
     }
 
     private long getLastSequence(int entry) {
-        return RawMemory.getLong(address + entry + Integer.BYTES);
+        return RawMemory.getLong(address + entry + RunEntry.LAST_SEQUENCE_OFFSET);
     }
 }

@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Describes the blocks of one {@link DeltaQueue} that have left memory as {@linkplain OutboxRecord records}. They are
+ * Describes the blocks of one destination that have left memory as {@linkplain OutboxRecord records}. They are
  * numbered from 0. It keeps a mark at the end of only some, so its size is logarithmic in the backlog, and a {@link
  * BlockSearch} finds a block between two marks.
  */

@@ -1,0 +1,141 @@
+package com.nivaro.velocity.processor.delta;
+
+import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
+
+/**
+ * Collects the deltas of the log entry being applied, and groups them into a numbered run for each destination. It
+ * touches one cache line per destination, and otherwise only the start of three arrays.
+ *
+ * <p>A destination's deltas have indexes from 1 without gaps. A delta's sequence number is its index plus the base of
+ * its {@linkplain Timelines timeline}, so the two are equal unless data loss has been accepted.
+ */
+final class OpenRuns {
+    // The fields of a destination: its last sequence number, and 0 or the end of its last run in runs.
+    private static final int LAST_SEQUENCE = 0;
+    private static final int RUN_END = 1;
+    private static final int DESTINATION_FIELDS = 2;
+
+    // The fields of a delta.
+    private static final int START = 0;
+    private static final int LENGTH = 1;
+    private static final int FINGERPRINT = 2;
+    private static final int NEXT = 3;
+    private static final int DELTA_FIELDS = 4;
+
+    // The fields of a run.
+    private static final int DESTINATION = 0;
+    private static final int TYPE = 1;
+    private static final int FIRST_DELTA = 2;
+    private static final int LAST_DELTA = 3;
+    private static final int COUNT = 4;
+    private static final int BYTES = 5;
+    private static final int OFFSET_INCREASE = 6;
+    private static final int RUN_FIELDS = 7;
+
+    private final long[] destinations;
+    private final DeltaRun header = new DeltaRun();
+    private final ByteWriter content = new ByteWriter();
+    private int[] deltas = new int[8 * DELTA_FIELDS];
+    private int[] runs = new int[8 * RUN_FIELDS];
+    private int deltasEnd;
+    private int runsEnd;
+    private long firstSourceOffset;
+
+    OpenRuns(int partition, int partitionCount) {
+        destinations = new long[partitionCount * DESTINATION_FIELDS];
+        header.source = partition;
+    }
+
+    long getLastSequence(int destination) {
+        return destinations[destination * DESTINATION_FIELDS + LAST_SEQUENCE];
+    }
+
+    void setLastSequence(int destination, long sequence) {
+        destinations[destination * DESTINATION_FIELDS + LAST_SEQUENCE] = sequence;
+    }
+
+    void addDelta(
+            int destination,
+            DeltaType type,
+            char fingerprint,
+            byte[] array,
+            int offset,
+            int length,
+            long sourceOffset) {
+        int delta = deltasEnd;
+        if (delta == 0) {
+            firstSourceOffset = sourceOffset;
+        } else if (delta == deltas.length) {
+            deltas = Arrays.copyOf(deltas, 2 * delta);
+        }
+        deltasEnd += DELTA_FIELDS;
+        deltas[delta + START] = content.getSize();
+        deltas[delta + LENGTH] = length;
+        deltas[delta + FINGERPRINT] = fingerprint;
+        content.writeBytes(array, offset, length);
+        int run = (int) destinations[destination * DESTINATION_FIELDS + RUN_END] - RUN_FIELDS;
+        if (run < 0 || runs[run + TYPE] != type.code) {
+            run = addRun(destination, type, delta);
+        } else {
+            deltas[runs[run + LAST_DELTA] + NEXT] = delta;
+        }
+        runs[run + LAST_DELTA] = delta;
+        runs[run + COUNT]++;
+        runs[run + BYTES] += length;
+        runs[run + OFFSET_INCREASE] = (int) (sourceOffset - firstSourceOffset);
+    }
+
+    /** Numbers the deltas, writes a {@link RunEntry} for each run, and starts again with none. */
+    void closeRuns(ByteWriter entries) {
+        for (int run = 0; run < runsEnd; run += RUN_FIELDS) {
+            int destination = runs[run + DESTINATION];
+            header.type = DeltaType.fromCode(runs[run + TYPE]);
+            header.deltaCount = runs[run + COUNT];
+            header.sourceOffset = firstSourceOffset + runs[run + OFFSET_INCREASE];
+            header.previousSequence = getLastSequence(destination);
+            long previousIndex = header.previousSequence - Timelines.getSequenceBase(header.previousSequence);
+            header.lastSequence = previousIndex + header.deltaCount + Timelines.getSequenceBase(header.sourceOffset);
+            setLastSequence(destination, header.lastSequence);
+            destinations[destination * DESTINATION_FIELDS + RUN_END] = 0;
+            writeEntry(run, entries);
+        }
+        runsEnd = 0;
+        deltasEnd = 0;
+        content.clear();
+    }
+
+    private int addRun(int destination, DeltaType type, int firstDelta) {
+        int run = runsEnd;
+        if (run == runs.length) {
+            runs = Arrays.copyOf(runs, 2 * run);
+        }
+        runsEnd += RUN_FIELDS;
+        destinations[destination * DESTINATION_FIELDS + RUN_END] = runsEnd;
+        runs[run + DESTINATION] = destination;
+        runs[run + TYPE] = type.code;
+        runs[run + FIRST_DELTA] = firstDelta;
+        runs[run + COUNT] = 0;
+        runs[run + BYTES] = 0;
+        return run;
+    }
+
+    private void writeEntry(int run, ByteWriter entries) {
+        int count = header.deltaCount;
+        int fingerprintBytes = count <= Character.MAX_VALUE / Character.BYTES ? count * Character.BYTES : 0;
+        int start = entries.reserveBytes(RunEntry.PREFIX_BYTES + fingerprintBytes);
+        int end = header.writeHeader(entries).writeVarLong(runs[run + BYTES]).reserveBytes(runs[run + BYTES]);
+        byte[] array = entries.getArray();
+        int delta = runs[run + FIRST_DELTA];
+        for (int index = 0; index < count; index++, delta = deltas[delta + NEXT]) {
+            if (fingerprintBytes > 0) {
+                int fingerprintOffset = start + RunEntry.PREFIX_BYTES + index * Character.BYTES;
+                KeyFingerprints.putFingerprint(array, fingerprintOffset, (char) deltas[delta + FINGERPRINT]);
+            }
+            System.arraycopy(content.getArray(), deltas[delta + START], array, end, deltas[delta + LENGTH]);
+            end += deltas[delta + LENGTH];
+        }
+        RunEntry.putPrefix(array, start, end - start, runs[run + DESTINATION], fingerprintBytes, header.lastSequence);
+    }
+}
