@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.nivaro.velocity.client.ResponseTarget;
 import com.nivaro.velocity.client.TokenTarget;
 import com.nivaro.velocity.client.UnroutedRequestTarget;
+import com.nivaro.velocity.engine.delta.DeltaStreamTarget;
 import com.nivaro.velocity.processor.CheckpointMetadataTarget;
 import com.nivaro.velocity.processor.FeedRecordTarget;
 import com.nivaro.velocity.processor.SchemaChangeTarget;
@@ -39,6 +40,7 @@ public final class FuzzTargets {
             "CheckpointTransfer",
             "ClientRequest",
             "CompiledSchema",
+            "DeltaStream",
             "FeedRecord",
             "Hello",
             "IndexPage",
@@ -91,6 +93,7 @@ public final class FuzzTargets {
             case "CheckpointTransfer" -> new CheckpointTransferTarget(directory);
             case "ClientRequest" -> new ClientRequestTarget();
             case "CompiledSchema" -> new CompiledSchemaTarget();
+            case "DeltaStream" -> new DeltaStreamTarget();
             case "FeedRecord" -> new FeedRecordTarget();
             case "Hello" -> new HelloTarget(directory);
             case "IndexPage" -> new IndexPageTarget();

@@ -28,14 +28,15 @@ public final class PeerFrameTarget implements FuzzTarget {
         int prefixOffset = FrameType.APPEND.beginFrame(forwardedAppend);
         Inputs.writeAppend(forwardedAppend.writeByte(100), "e2", "4000").endLengthPrefix(prefixOffset);
         return List.of(
-                        encodeBytes(0, 3, 2, 0, 1, 0, 0, 1, 0, 1, 2, 9)
+                        encodeBytes(0, 3, 2, 0, 0, 0, 0, 1, 3, 1, 0, 2 << 4, 3, 9)
+                                .writeVarLong(2 * (delta.getSize() + 1L))
                                 .writeSizedBytes(delta.toByteArray())
                                 .writeSizedBytes(delta.toByteArray()),
                         encodeBytes(0, 2, 2, 0).writeLong(Scheduler.toWallMillis(0)),
                         encodeBytes(0, 4, 2, 0, 0, 1, 1, 2),
-                        encodeBytes(0, 5, 2, 0).writeLong(1).writeLong(2).writeBytes(new byte[] {1, 0, 0, 1, 0}),
-                        encodeBytes(0, 6, 2, 0).writeLong(1).writeLong(2).writeBytes(new byte[] {0, 1, 0, 1, 0, 2, 7, 7
+                        encodeBytes(0, 5, 2, 0, 0).writeLong(1).writeLong(2).writeBytes(new byte[] {1, 1, 1, 1, 1, 1, 0
                         }),
+                        encodeBytes(0, 10, 2, 0, 0, 0),
                         forwardedAppend,
                         encodeBytes(1, 1, 1, 0, 1, 1, 1, 1, 1, 1, 1, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1, 1, 0),
                         encodeBytes(0, 1, 2, 0, 2, 1, 4, 1, 1, 0, 0, 0)

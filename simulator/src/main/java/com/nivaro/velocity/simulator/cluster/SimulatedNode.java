@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 
 /** One machine: its disk, its clocks and, while it runs, a process of one or more shards. */
 public final class SimulatedNode {
@@ -144,8 +145,13 @@ public final class SimulatedNode {
     }
 
     public long getOutboxBytes() {
+        return getOutboxBytes(_ -> true);
+    }
+
+    public long getOutboxBytes(IntPredicate includesPartition) {
         return shards.stream()
                 .flatMap(shard -> shard.getShard().getGauges().replicas().stream())
+                .filter(replica -> includesPartition.test(replica.status().partition()))
                 .mapToLong(ShardGauges.Replica::outboxBytes)
                 .sum();
     }

@@ -5,6 +5,7 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.LogEntry;
@@ -114,6 +115,9 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
         runInBackground(random.nextInt(30) == 0 ? 30 * MILLISECOND : 100_000, () -> {
             if (drawFailure()) {
                 return () -> callback.accept(null);
+            }
+            if (OutboxRecord.isOutboxKey(keys.getFirst())) {
+                cluster.countEvent("outbox_block_reads");
             }
             List<byte @Nullable []> values = new ArrayList<>();
             keys.forEach(key -> values.add(files.checkpoint.records().get(ByteBuffer.wrap(key))));

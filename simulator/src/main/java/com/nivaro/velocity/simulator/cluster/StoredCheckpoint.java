@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.record.RecordCursor;
@@ -35,6 +36,7 @@ record StoredCheckpoint(
     /** The window inputs of one cut. */
     record WindowSegment(List<byte[]> chunks, long expiryTime) {}
 
+    @SuppressWarnings("ByteBufferBackingArray")
     StoredCheckpoint addCut(RecoveryPoint newPoint, CheckpointCut cut) {
         Map<ByteBuffer, byte[]> newRecords = new HashMap<>(records);
         RecordCursor cursor = cut.records().openCursor();
@@ -53,6 +55,11 @@ record StoredCheckpoint(
         events.values()
                 .removeIf(event -> event.time
                         <= cut.recordExpiry().getStream(event.streamId).expiredTime());
+        long trimmedOffset = cut.recordExpiry().trimmedOutboxOffset();
+        newRecords
+                .entrySet()
+                .removeIf(record -> OutboxRecord.isOutboxKey(record.getKey().array())
+                        && OutboxRecord.getSourceOffset(record.getValue()) <= trimmedOffset);
         List<WindowSegment> newSegments = new ArrayList<>(segments);
         newSegments.add(new WindowSegment(List.copyOf(cut.windowChunks()), cut.windowExpiryTime()));
         newSegments.removeIf(segment -> cut.logTime() >= segment.expiryTime());
