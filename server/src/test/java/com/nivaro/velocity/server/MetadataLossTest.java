@@ -10,6 +10,8 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.server.backup.BackupRun;
+import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -82,7 +84,7 @@ final class MetadataLossTest {
     }
 
     @Test
-    void recoversAVersionThatOnlyPartitionsHave() throws IOException {
+    void recoversAVersionThatOnlyPartitionsHave() throws Exception {
         Path metadataFile = directory.resolve("data-3/metadata");
         byte[] oldMetadata = Files.readAllBytes(metadataFile);
         applySchema(1, addMaximum(firstText, "fee"));
@@ -105,6 +107,11 @@ final class MetadataLossTest {
                 .hasMessageContaining("the cluster has version=3");
         assertThatThrownBy(() -> applySchema(3, addMaximum(firstText, "tip")))
                 .hasMessageContaining("field fee cannot be removed");
+        Path backups = directory.resolve("backups");
+        new BackupRun(client, backups, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup();
+        assertThat(new StoredBackups(backups).openBackup(null).getSchemaText())
+                .startsWith("# This is schema version 1. The backup has version 3")
+                .endsWith(firstText);
         applySchema(3, addMaximum(lostText, "tip"));
         assertThat(client.append(STREAM, createCharge("new").with("tip", 7))
                         .aggregates()

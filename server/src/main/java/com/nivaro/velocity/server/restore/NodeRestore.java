@@ -93,8 +93,17 @@ public final class NodeRestore {
         return BackupSummary.fromCatalog(catalog);
     }
 
+    /** If accepted data loss has taken the latest text, returns an earlier one, which suffices for a node's configuration. */
     public String getSchemaText() {
-        return schema.getSource().text();
+        int version = settings.schemas().size();
+        while (version > 1 && settings.schemas().get(version - 1).text().isEmpty()) {
+            version--;
+        }
+        String text = settings.schemas().get(version - 1).text();
+        return version == schema.getVersion()
+                ? text
+                : "# This is schema version %s. The backup has version %s, but not its text.\n%s"
+                        .formatted(version, schema.getVersion(), text);
     }
 
     /** Refuses a directory with content, except for that of an unfinished restore. */
