@@ -82,11 +82,12 @@ final class Operator {
         };
     }
 
-    /** Returns those of the last two versions before the latest that differ from it. Version 1 lacks a field. */
+    /** Returns those of the last two versions before the latest that differ from it, and that a rollback reproduces. */
     private static List<Integer> listRollbackVersions(FaultTarget target) {
         List<String> texts = target.probe().getSchemaTexts();
         return IntStream.range(Math.max(2, texts.size() - 2), texts.size())
                 .filter(version -> !texts.get(version - 1).equals(texts.getLast()))
+                .filter(version -> SchemaSequence.canRestoreText(texts.get(version - 1), texts.getLast()))
                 .boxed()
                 .toList();
     }
