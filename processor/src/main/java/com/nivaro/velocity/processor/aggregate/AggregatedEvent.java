@@ -91,7 +91,7 @@ public final class AggregatedEvent implements MemberValues {
         return reader;
     }
 
-    private ByteReader openText(int fieldId) {
+    ByteReader openText(int fieldId) {
         return fieldId == primaryKeyId
                 ? reader.wrap(identityArray, keyOffset, keyLength)
                 : values.openText(fieldId, reader);

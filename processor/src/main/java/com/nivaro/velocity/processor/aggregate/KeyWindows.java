@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.SchemaProgress;
@@ -18,7 +19,7 @@ import java.util.function.Predicate;
 /**
  * The aggregates of one key name in one version of the schema, and the format of its window inputs.
  *
- * <p>A window input has the same bytes in the outbox, in a delta batch and in a checkpoint: {@code var} length, {@code
+ * <p>A window input has one format in the outbox, in the log and in a checkpoint: {@code var} length, {@code
  * var} stream, {@code var} (layout × 8 + kind), a {@code text} for each field of the key, and the content of its kind. A
  * layout numbers a key and its columns within the stream, so an input stays readable after the schema has changed.
  */
@@ -43,6 +44,9 @@ public final class KeyWindows implements AutoCloseable {
     /** Only a delta, with empty key fields: {@code var} source, and a {@code signed} time for each {@link Coverage}. */
     static final int KIND_COVERAGE = 5;
 
+    /** A {@link #KIND_EVENT} as its destination logs it: the time is {@code signed} and relative to a base time. */
+    static final int KIND_RELATIVE_EVENT = 6;
+
     private static final BitSet NO_COLUMNS = new BitSet();
 
     /** The highest time that a window store accepts. */
@@ -57,6 +61,7 @@ public final class KeyWindows implements AutoCloseable {
     private final boolean readsMutableField;
     private final Operands operands;
     private final Operands previousOperands;
+    private final ByteWriter compositeKey = new ByteWriter();
 
     /** The bit set of the input that is being written or applied. */
     private BitSet markedColumns = NO_COLUMNS;
@@ -162,16 +167,21 @@ public final class KeyWindows implements AutoCloseable {
         return prefixOffset;
     }
 
-    /** Replaces the content of {@code input} by an event or a correction with the loaded operands. */
-    public void writeInput(int kind, AggregatedEvent event, WindowInput input) {
-        ByteWriter writer = input.bytes;
-        writer.clear();
-        int prefixOffset = beginInput(kind, writer);
-        int keyOffset = writer.getSize();
-        for (int fieldId : keyFieldIds) {
-            event.writeText(fieldId, writer);
+    /** Returns the {@link ClusterLayout#hashKey} of the key of {@code event}. */
+    public long hashKey(AggregatedEvent event) {
+        if (keyFieldIds.length == 1) {
+            ByteReader text = event.openText(keyFieldIds[0]);
+            return ClusterLayout.hashKey(text.getArray(), text.getOffset(), text.getRemaining());
         }
-        input.keyLength = writer.getSize() - keyOffset;
+        compositeKey.clear();
+        writeKey(event, compositeKey);
+        return ClusterLayout.hashKey(compositeKey.getArray(), 0, compositeKey.getSize());
+    }
+
+    /** Writes an event or a correction with the loaded operands. */
+    public void writeInput(int kind, AggregatedEvent event, ByteWriter writer) {
+        int prefixOffset = beginInput(kind, writer);
+        writeKey(event, writer);
         if (kind >= KIND_BACKFILL) {
             writer.writeSizedBytes(markedColumns.toByteArray());
         }
@@ -180,10 +190,7 @@ public final class KeyWindows implements AutoCloseable {
             previousOperands.write(writer);
         }
         operands.write(writer);
-        // A long input moves when its length is written.
-        int keyDistance = writer.getSize() - keyOffset;
         SizePrefix.endContent(writer, prefixOffset);
-        input.keyOffset = writer.getSize() - keyDistance;
     }
 
     /** Adds the loaded event to a key and, if {@code loadsTotals}, loads its totals at {@code logTime}. */
@@ -199,6 +206,16 @@ public final class KeyWindows implements AutoCloseable {
 
     /** Applies the part of an input that follows its key, and returns the input's expiry time. */
     public long applyInput(WindowOperation operation, ByteReader content, long logTime) {
+        if (operation.inputKind != KIND_RELATIVE_EVENT) {
+            return applyOtherInput(operation, content, logTime);
+        }
+        long time = requireValidTime(operation.baseTime + content.readSignedVarLong());
+        operands.read(content);
+        addLoadedEvent(operation, content.getArray(), time, logTime, false);
+        return columns.getExpiryTime(time, logTime);
+    }
+
+    private long applyOtherInput(WindowOperation operation, ByteReader content, long logTime) {
         if (operation.inputKind == KIND_SNAPSHOT) {
             columns.restoreEntries(operation, content, logTime);
             return logTime;
@@ -229,23 +246,39 @@ public final class KeyWindows implements AutoCloseable {
                 .toList();
     }
 
-    /** Checks and consumes the key and the content of a delta from another node. */
-    void validateDelta(int kind, ByteReader delta) {
-        if (key.index() == 0 || kind == KIND_SNAPSHOT) {
+    /**
+     * Checks and consumes the key and the content of a delta from another node, and writes the input to log for it.
+     *
+     * @return the time of its event, or else {@code baseTime}
+     */
+    long transcodeDelta(int kind, ByteReader delta, long baseTime, ByteWriter writer) {
+        if (key.index() == 0 || kind == KIND_SNAPSHOT || kind == KIND_RELATIVE_EVENT) {
             throw new MalformedDataException("invalid delta with keyIndex=%s and kind=%s".formatted(key.index(), kind));
         }
+        int start = delta.getOffset();
         for (int index = 0; index < keyFieldIds.length; index++) {
             int keyBytes = PackedText.validate(delta);
             if (keyBytes > Limits.MAX_KEY_BYTES) {
                 throw new MalformedDataException("invalid delta with keyBytes=%s".formatted(keyBytes));
             }
         }
+        int keyEnd = delta.getOffset();
+        long time = baseTime;
         if (kind == KIND_COVERAGE) {
             readSource(delta);
             columns.listCoverages().forEach(_ -> delta.readSignedVarLong());
         } else {
-            readContent(kind, delta);
+            time = readContent(kind, delta);
         }
+        int prefixOffset = beginInput(kind == KIND_EVENT ? KIND_RELATIVE_EVENT : kind, writer);
+        if (kind == KIND_EVENT) {
+            operands.write(
+                    writer.writeBytes(delta.getArray(), start, keyEnd - start).writeSignedVarLong(time - baseTime));
+        } else {
+            writer.writeBytes(delta.getArray(), start, delta.getOffset() - start);
+        }
+        SizePrefix.endContent(writer, prefixOffset);
+        return kind == KIND_EVENT ? time : baseTime;
     }
 
     public List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
@@ -285,6 +318,12 @@ public final class KeyWindows implements AutoCloseable {
         }
         operands.read(content);
         return time;
+    }
+
+    private void writeKey(AggregatedEvent event, ByteWriter writer) {
+        for (int fieldId : keyFieldIds) {
+            event.writeText(fieldId, writer);
+        }
     }
 
     private int readSource(ByteReader content) {

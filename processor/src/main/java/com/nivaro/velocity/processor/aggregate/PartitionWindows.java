@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
-import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.schema.AggregateHistory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -24,7 +23,6 @@ public final class PartitionWindows implements AutoCloseable {
     private final int partitionCount;
     private final long hashSeed;
     private final WindowInputLog inputLog;
-    private final StateDigest digest;
     private final ByteReader content = new ByteReader();
     private final List<EventStatistics> statisticsByStream = new ArrayList<>();
     private final List<ReplayRanges> replayRangesByStream = new ArrayList<>();
@@ -52,13 +50,11 @@ public final class PartitionWindows implements AutoCloseable {
     private KeyWindows[] currentWindows = {};
     private WindowSnapshots snapshots;
 
-    public PartitionWindows(
-            Schema schema, int partitionCount, long hashSeed, WindowInputLog inputLog, StateDigest digest) {
+    public PartitionWindows(Schema schema, int partitionCount, long hashSeed, WindowInputLog inputLog) {
         this.schema = schema;
         this.partitionCount = partitionCount;
         this.hashSeed = hashSeed;
         this.inputLog = inputLog;
-        this.digest = digest;
         snapshots = new WindowSnapshots(List.of(), inputLog);
         changeSchema(0, schema);
     }
@@ -195,17 +191,19 @@ public final class PartitionWindows implements AutoCloseable {
         decodeKey(findWindowsIndex(streamId, keyHeader), input, operation);
     }
 
-    /** Checks and consumes one window input from another node. */
-    public void validateDelta(ByteReader batch) {
+    /** Checks and consumes one window input from another node; see {@link KeyWindows#transcodeDelta}. */
+    public long transcodeDelta(ByteReader batch, long baseTime, ByteWriter writer) {
         int length = batch.readVarInt();
         content.wrap(batch.getArray(), batch.skipBytes(length), length);
         int streamId = content.readVarInt();
         int keyHeader = content.readVarInt();
-        windows[findWindowsIndex(streamId, keyHeader)].validateDelta(getInputKind(keyHeader), content);
+        long time = windows[findWindowsIndex(streamId, keyHeader)].transcodeDelta(
+                getInputKind(keyHeader), content, baseTime, writer);
         content.requireEnd();
+        return time;
     }
 
-    /** Applies a new input like {@link #replayInput}. The caller must then record it. */
+    /** Applies a new input like {@link #replayInput}. The caller must then record it in the {@link WindowInputLog}. */
     public long applyInput(byte[] array, int end, WindowOperation key, long logTime) {
         long expiryTime = replayInput(array, end, key, logTime);
         if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
@@ -231,14 +229,6 @@ public final class PartitionWindows implements AutoCloseable {
         WindowStore store = windows[windowsIndex].getColumns().getStore();
         operation.hash = store.hashKey(reader.getArray(), keyOffset, operation.keyLength);
         store.prefetch(operation.hash);
-    }
-
-    /** Adds applied window inputs to the digest and, unless all have expired, to the next checkpoint. */
-    public void recordInputs(byte[] array, int offset, int length, long expiryTime, long logTime) {
-        digest.addInputs(array, offset, length);
-        if (expiryTime > logTime) {
-            inputLog.addInput(array, offset, length, expiryTime);
-        }
     }
 
     /** See {@link WindowSnapshots#beginCheckpoint}. */
@@ -309,7 +299,7 @@ public final class PartitionWindows implements AutoCloseable {
         int layoutId = keyHeader >>> KeyWindows.INPUT_KIND_BITS;
         if (streamId >= indexByLayout.length
                 || layoutId >= indexByLayout[streamId].length
-                || getInputKind(keyHeader) > KeyWindows.KIND_COVERAGE) {
+                || getInputKind(keyHeader) > KeyWindows.KIND_RELATIVE_EVENT) {
             throw new MalformedDataException(
                     "window input has unknown stream=%s or key header=%s".formatted(streamId, keyHeader));
         }

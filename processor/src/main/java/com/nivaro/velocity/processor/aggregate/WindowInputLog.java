@@ -1,25 +1,79 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.format.FormatVersions;
+import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Collects the window inputs between two checkpoints. A chunk is a {@code u8} format version and inputs in the format of {@link KeyWindows}.
+ * Collects the window inputs between two checkpoints. A chunk is a {@code u8} format version and inputs in the format
+ * of {@link KeyWindows}. A length of 0 in place of an input is followed by the {@code var} base time of the next inputs.
  */
 public final class WindowInputLog {
-    private static final int VERSION = 2;
+    public static final int BASE_TIME_MARK = 0;
+
+    private static final int VERSION = 3;
+
+    /** The format of release 0.1.0, which has no base times. */
+    private static final int RELEASED_VERSION = 2;
+
+    private static final int MAX_BATCH_BYTES = 32 * 1024;
+    private static final long NO_BASE_TIME = -1;
     /** Below the size from which ZGC allocates on its shared medium pages. */
     private static final int CHUNK_BYTES = 128 * 1024;
 
+    private final StateDigest digest;
+
+    /** The applied inputs since the last {@link #flushInputs}. */
+    private final ByteWriter batch = new ByteWriter();
+
+    private long batchBaseTime = NO_BASE_TIME;
+    private long batchExpiryTime;
     private final ByteWriter openChunk = new ByteWriter();
     private List<byte[]> chunks = new ArrayList<>();
     private long inputBytes;
     private long totalBytes;
     private long expiryTime;
     private boolean isRewound;
+
+    public WindowInputLog(StateDigest digest) {
+        this.digest = digest;
+    }
+
+    /** Returns the writer to which the caller adds applied inputs, of which no window covers any from {@code inputExpiryTime}. */
+    public ByteWriter beginInputs(long inputExpiryTime, long logTime) {
+        if (batch.getSize() >= MAX_BATCH_BYTES) {
+            flushInputs(logTime);
+        }
+        batchExpiryTime = Math.max(batchExpiryTime, inputExpiryTime);
+        return batch;
+    }
+
+    /** Like {@link #beginInputs}, for inputs whose times may be relative to {@code baseTime}. */
+    public ByteWriter beginRelativeInputs(long baseTime, long inputExpiryTime, long logTime) {
+        beginInputs(inputExpiryTime, logTime);
+        if (baseTime != batchBaseTime) {
+            batchBaseTime = baseTime;
+            batch.writeByte(BASE_TIME_MARK).writeVarLong(baseTime);
+        }
+        return batch;
+    }
+
+    /** Adds the applied inputs to the digest and, unless all have expired, to the next checkpoint. */
+    public void flushInputs(long logTime) {
+        if (batch.isEmpty()) {
+            return;
+        }
+        digest.addInputs(batch.getArray(), 0, batch.getSize());
+        if (batchExpiryTime > logTime) {
+            addInput(batch.getArray(), 0, batch.getSize(), batchExpiryTime);
+        }
+        batch.clear();
+        batchBaseTime = NO_BASE_TIME;
+        batchExpiryTime = 0;
+    }
 
     void addInput(byte[] array, int offset, int length, long inputExpiryTime) {
         if (openChunk.getSize() + length > CHUNK_BYTES) {
@@ -71,7 +125,8 @@ public final class WindowInputLog {
 
     /** Returns a reader of the inputs in {@code chunk}. */
     public static ByteReader openChunk(byte[] chunk) {
-        return FormatVersions.readVersion(new ByteReader(chunk), VERSION, "window chunk");
+        int version = chunk.length > 0 && chunk[0] == RELEASED_VERSION ? RELEASED_VERSION : VERSION;
+        return FormatVersions.readVersion(new ByteReader(chunk), version, "window chunk");
     }
 
     private void closeChunk() {

@@ -8,6 +8,9 @@ public final class WindowOperation {
     /** The kind of the window input, if the key is that of one. */
     int inputKind;
 
+    /** The time to which that of a relative input is added. */
+    public long baseTime;
+
     public int keyOffset;
     public int keyLength;
     public long hash;

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.delta.Inbox;
@@ -85,16 +86,22 @@ public final class EntryApplier {
             }
         }
         applySteps(payload, sink);
-        components.records().flushRecords();
+        flushOutput();
         components.digest().mixChecksums();
         components.outbox().completeEntry(components.progress().getOffset());
     }
 
     /** Adds the inputs of a checkpoint, which are already part of the digest and of a stored chunk. */
     public void replayInputs(ByteReader inputs) {
+        long baseTime = 0;
         while (inputs.hasRemaining()) {
             while (stepCount < GROUP_SIZE && inputs.hasRemaining()) {
-                decodeInput(inputs, steps[stepCount++]);
+                int length = inputs.readVarInt();
+                if (length == WindowInputLog.BASE_TIME_MARK) {
+                    baseTime = inputs.readVarLong();
+                } else {
+                    decodeInput(inputs, length, baseTime, steps[stepCount++]);
+                }
             }
             for (int index = 0; index < stepCount; index++) {
                 windows.replayInput(
@@ -109,9 +116,12 @@ public final class EntryApplier {
 
     private void decodeRuns(CommandType type, ByteReader body, @Nullable AnswerSink sink) {
         Inbox inbox = components.inbox();
+        long baseTime = type == CommandType.DELIVER_RUNS && body.hasRemaining() ? body.readVarLong() : 0;
         while (inbox.acceptRun(type, body, decoder)) {
             while (decoder.hasRemaining()) {
-                decodeInput(decoder, addStep(body.getArray(), sink));
+                Step step = addStep(body.getArray(), sink);
+                step.start = decoder.getOffset();
+                decodeInput(decoder, decoder.readVarInt(), baseTime, step);
             }
             if (inbox.needsLossCheck()) {
                 applySteps(body.getArray(), sink);
@@ -127,10 +137,9 @@ public final class EntryApplier {
         return steps[stepCount++];
     }
 
-    private void decodeInput(ByteReader inputs, Step step) {
+    private void decodeInput(ByteReader inputs, int length, long baseTime, Step step) {
         step.type = null;
-        step.start = inputs.getOffset();
-        int length = inputs.readVarInt();
+        step.key.baseTime = baseTime;
         step.end = inputs.getOffset() + length;
         windows.decodeInputKey(inputs, step.key);
         inputs.skipBytes(step.end - inputs.getOffset());
@@ -172,7 +181,10 @@ public final class EntryApplier {
             end = step.end;
             expiryTime = Math.max(expiryTime, windows.applyInput(payload, end, step.key, logTime));
         }
-        windows.recordInputs(payload, start, end - start, expiryTime, logTime);
+        components
+                .inputLog()
+                .beginRelativeInputs(steps[firstIndex].key.baseTime, expiryTime, logTime)
+                .writeBytes(payload, start, end - start);
         return index;
     }
 
@@ -196,6 +208,11 @@ public final class EntryApplier {
                 }
             }
         }
+    }
+
+    private void flushOutput() {
+        components.records().flushRecords();
+        components.inputLog().flushInputs(components.progress().getLogTime());
     }
 
     private void createStreamAppliers() {
@@ -226,7 +243,7 @@ public final class EntryApplier {
             }
             case TRIM -> components.outbox().applyTrimCommand(command);
             case DIGEST -> {
-                components.records().flushRecords();
+                flushOutput();
                 components.digest().applyCommand(command, components.progress().getOffset());
             }
             case SCHEMA -> {

@@ -6,7 +6,7 @@ import com.nivaro.velocity.processor.aggregate.EventStatistics;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.ReplayRanges;
-import com.nivaro.velocity.processor.aggregate.WindowInput;
+import com.nivaro.velocity.processor.aggregate.WindowInputLog;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.delta.DeltaType;
@@ -18,6 +18,7 @@ import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class EventAggregator {
     private final ApplyProgress progress;
     private final PartitionWindows windows;
+    private final WindowInputLog inputLog;
     private final Outbox outbox;
     private final EventStatistics statistics;
     private final KeyWindows primary;
@@ -43,11 +45,12 @@ final class EventAggregator {
     private final WindowOperation storedKey = new WindowOperation();
     private final WindowOperation inputKey = new WindowOperation();
     private final ByteReader reader = new ByteReader();
-    private final WindowInput input = new WindowInput();
+    private final ByteWriter input = new ByteWriter();
 
     EventAggregator(StreamDefinition stream, PartitionComponents components) {
         progress = components.progress();
         windows = components.windows();
+        inputLog = components.inputLog();
         outbox = components.outbox();
         statistics = windows.getStatistics(stream.id());
         keys = windows.listWindows(stream.id()).toArray(KeyWindows[]::new);
@@ -80,8 +83,8 @@ final class EventAggregator {
         if (primary.loadEvent(event)) {
             primary.addLoadedEvent(primaryKey, array, time, logTime, loadsTotals);
             if (replayRanges == null) {
-                primary.writeInput(KeyWindows.KIND_EVENT, event, input);
-                recordInput(primary.getColumns().getExpiryTime(time, logTime));
+                long expiryTime = primary.getColumns().getExpiryTime(time, logTime);
+                primary.writeInput(KeyWindows.KIND_EVENT, event, inputLog.beginInputs(expiryTime, logTime));
             } else {
                 replayRanges.addEvent(
                         progress.getOffset(),
@@ -137,26 +140,19 @@ final class EventAggregator {
             addDelta(key, kind);
             return;
         }
+        input.clear();
         key.writeInput(kind, event, input);
-        reader.wrap(input.bytes.getArray(), 0, input.bytes.getSize()).readVarInt();
+        reader.wrap(input.getArray(), 0, input.getSize()).readVarInt();
         windows.decodeInputKey(reader, inputKey);
-        recordInput(windows.applyInput(input.bytes.getArray(), input.bytes.getSize(), inputKey, progress.getLogTime()));
-    }
-
-    private void recordInput(long expiryTime) {
-        windows.recordInputs(input.bytes.getArray(), 0, input.bytes.getSize(), expiryTime, progress.getLogTime());
+        long expiryTime = windows.applyInput(input.getArray(), input.getSize(), inputKey, progress.getLogTime());
+        inputLog.beginInputs(expiryTime, progress.getLogTime()).writeBytes(input.getArray(), 0, input.getSize());
     }
 
     /** An event that has expired here still gets a delta, since the destination's log time may be earlier. */
     private void addDelta(KeyWindows secondary, int kind) {
-        secondary.writeInput(kind, event, input);
-        outbox.addDelta(
-                kind == KeyWindows.KIND_BACKFILL ? DeltaType.BACKFILL : DeltaType.EVENT,
-                input.bytes.getArray(),
-                input.keyOffset,
-                input.keyLength,
-                0,
-                input.bytes.getSize(),
-                progress.getOffset());
+        DeltaType type = kind == KeyWindows.KIND_BACKFILL ? DeltaType.BACKFILL : DeltaType.EVENT;
+        long keyHash = secondary.hashKey(event);
+        secondary.writeInput(kind, event, outbox.getDeltaBuffer());
+        outbox.endDelta(type, keyHash, progress.getOffset());
     }
 }

@@ -20,6 +20,9 @@ public final class Inbox {
     /** The run that {@link #acceptRun} has returned last. */
     private final DeltaRun run = new DeltaRun();
 
+    /** The base time of the next command that this replica writes. Any value is correct; a recent one saves bytes. */
+    private long lastEventTime;
+
     public Inbox(int partition, int partitionCount, PartitionWindows windows) {
         this.partition = partition;
 
@@ -65,13 +68,23 @@ public final class Inbox {
         if (received.source >= sequenceBySource.length) {
             throw new MalformedDataException("source partition=%s does not exist".formatted(received.source));
         }
-        int start = received.wrapDeltas(uncheckedDeltas).getOffset();
-        for (int index = 0; index < received.deltaCount; index++) {
-            windows.validateDelta(uncheckedDeltas);
+        int previousSize = body.getSize();
+        if (previousSize == 0) {
+            body.writeVarLong(lastEventTime);
         }
-        uncheckedDeltas.requireEnd();
-        received.writeHeader(body).writeVarLong(received.getDeltaBytes());
-        body.writeBytes(uncheckedDeltas.getArray(), start, received.getDeltaBytes());
+        long baseTime = uncheckedDeltas.wrap(body.getArray(), 0, body.getSize()).readVarLong();
+        try {
+            int prefixOffset = SizePrefix.beginContent(received.writeHeader(body));
+            received.wrapDeltas(uncheckedDeltas);
+            for (int index = 0; index < received.deltaCount; index++) {
+                lastEventTime = windows.transcodeDelta(uncheckedDeltas, baseTime, body);
+            }
+            uncheckedDeltas.requireEnd();
+            SizePrefix.endContent(body, prefixOffset);
+        } catch (MalformedDataException defect) {
+            body.truncate(previousSize);
+            throw defect;
+        }
     }
 
     /**

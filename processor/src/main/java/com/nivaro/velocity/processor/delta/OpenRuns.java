@@ -39,6 +39,7 @@ final class OpenRuns {
     private final ByteWriter content = new ByteWriter();
     private int[] deltas = new int[8 * DELTA_FIELDS];
     private int[] runs = new int[8 * RUN_FIELDS];
+    private int contentEnd;
     private int deltasEnd;
     private int runsEnd;
     private long firstSourceOffset;
@@ -56,14 +57,13 @@ final class OpenRuns {
         destinations[destination * DESTINATION_FIELDS + LAST_SEQUENCE] = sequence;
     }
 
-    void addDelta(
-            int destination,
-            DeltaType type,
-            char fingerprint,
-            byte[] array,
-            int offset,
-            int length,
-            long sourceOffset) {
+    ByteWriter getContent() {
+        return content;
+    }
+
+    /** Adds the delta that has been appended to {@link #getContent} since the last call. */
+    void endDelta(int destination, DeltaType type, char fingerprint, long sourceOffset) {
+        int length = content.getSize() - contentEnd;
         int delta = deltasEnd;
         if (delta == 0) {
             firstSourceOffset = sourceOffset;
@@ -71,10 +71,10 @@ final class OpenRuns {
             deltas = Arrays.copyOf(deltas, 2 * delta);
         }
         deltasEnd += DELTA_FIELDS;
-        deltas[delta + START] = content.getSize();
+        deltas[delta + START] = contentEnd;
         deltas[delta + LENGTH] = length;
         deltas[delta + FINGERPRINT] = fingerprint;
-        content.writeBytes(array, offset, length);
+        contentEnd = content.getSize();
         int run = (int) destinations[destination * DESTINATION_FIELDS + RUN_END] - RUN_FIELDS;
         if (run < 0 || runs[run + TYPE] != type.code) {
             run = addRun(destination, type, delta);
@@ -103,6 +103,7 @@ final class OpenRuns {
         }
         runsEnd = 0;
         deltasEnd = 0;
+        contentEnd = 0;
         content.clear();
     }
 

@@ -99,12 +99,15 @@ public final class Outbox implements AutoCloseable {
         return reader;
     }
 
-    /** Queues the window input in a range of {@code array} for the partition of the encoded key in another range. */
-    public void addDelta(
-            DeltaType type, byte[] array, int keyOffset, int keyLength, int offset, int length, long sourceOffset) {
-        long keyHash = ClusterLayout.hashKey(array, keyOffset, keyLength);
+    /** Returns the buffer to which the caller appends one window input before each {@link #endDelta}. */
+    public ByteWriter getDeltaBuffer() {
+        return openRuns.getContent();
+    }
+
+    /** Queues the input that has just been written, whose key has this {@link ClusterLayout#hashKey}. */
+    public void endDelta(DeltaType type, long keyHash, long sourceOffset) {
         int destination = ClusterLayout.findPartition(keyHash, trimmedSequences.length);
-        openRuns.addDelta(destination, type, KeyFingerprints.fromKeyHash(keyHash), array, offset, length, sourceOffset);
+        openRuns.endDelta(destination, type, KeyFingerprints.fromKeyHash(keyHash), sourceOffset);
     }
 
     /** Queues a {@link DeltaType#BACKFILL} for every partition. */
@@ -215,8 +218,8 @@ public final class Outbox implements AutoCloseable {
     }
 
     private void addUnkeyedDelta(int destination, byte[] array, int offset, int length, long sourceOffset) {
-        openRuns.addDelta(
-                destination, DeltaType.BACKFILL, KeyFingerprints.ANY_KEY, array, offset, length, sourceOffset);
+        openRuns.getContent().writeBytes(array, offset, length);
+        openRuns.endDelta(destination, DeltaType.BACKFILL, KeyFingerprints.ANY_KEY, sourceOffset);
     }
 
     private void clearNewRuns() {

@@ -26,7 +26,7 @@ public enum CommandType {
     REPLAY_OUTCOME(7),
     /** The deltas of one source, as release 0.1.0 logged them. */
     DELIVER(8),
-    /** Deltas of any sources: a sequence of {@code DeltaRun}s. */
+    /** Deltas of any sources: unless it is empty, the {@code var} base time of their events and a sequence of {@code DeltaRun}s. */
     DELIVER_RUNS(60),
     /** Pairs of {@code var} destination and {@code var} sequence number, up to which the outbox is discarded. */
     TRIM(9),

@@ -24,8 +24,8 @@ public record PartitionComponents(
 
     public static PartitionComponents createEmpty(Schema schema, int partition, int partitionCount, long hashSeed) {
         StateDigest digest = new StateDigest();
-        WindowInputLog inputLog = new WindowInputLog();
-        PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog, digest);
+        WindowInputLog inputLog = new WindowInputLog(digest);
+        PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog);
         RecentRecords records = new RecentRecords(hashSeed, digest);
         return new PartitionComponents(
                 new ApplyProgress(),

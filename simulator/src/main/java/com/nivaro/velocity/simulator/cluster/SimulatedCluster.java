@@ -93,6 +93,7 @@ public final class SimulatedCluster implements AutoCloseable {
                 retention: %5$sms
                 fields: {card: string}
                 primary_key: card
+                aggregates: {card: {count: {function: count, window: %5$sms}}}
             """.formatted(SHORT_WINDOW_MILLIS, LONG_WINDOW_MILLIS, RESOLUTION_MILLIS, DISTINCT_CAP, RETENTION_MILLIS),
             "simulator");
 
