@@ -77,6 +77,16 @@ class ArchitectureTest {
     }
 
     @Test
+    void onlyTheMigrationUsesRocksDb() {
+        noClasses()
+                .that()
+                .resideOutsideOfPackage(ROOT + ".storage.migration")
+                .should()
+                .dependOnClassesThat(resideInAnyPackage("org.rocksdb.."))
+                .check(CLASSES);
+    }
+
+    @Test
     void coreDoesNoInputOrOutput() {
         noClasses()
                 .that()

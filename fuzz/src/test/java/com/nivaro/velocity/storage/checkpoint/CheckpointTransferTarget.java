@@ -18,6 +18,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Feeds both ends of a transfer with messages that have valid checksums. Each may fail only with an IOException. */
 public final class CheckpointTransferTarget implements FuzzTarget {
@@ -33,10 +34,12 @@ public final class CheckpointTransferTarget implements FuzzTarget {
         List<TransferFile> files = List.of(new TransferFile("manifest", 3), new TransferFile("segment-1-0", 0));
         return List.of(
                 Inputs.joinMessages(
-                        new ByteWriter().writeList(files, TransferFile::writeTo),
+                        new ByteWriter()
+                                .writeList(files, (file, out) -> new CheckpointSnapshot.Offer(file, 0).writeTo(out)),
                         new ByteWriter().writeLong(1),
                         encodeBytes(1, 2, 3)),
-                Inputs.joinMessages(encodeBytes(TransferStream.VERSION, 1), encodeBytes(0), encodeBytes(1)));
+                Inputs.joinMessages(
+                        encodeBytes(CheckpointSender.VERSION, 1), encodeBytes(1), encodeBytes(0), encodeBytes(1)));
     }
 
     @Override
@@ -56,8 +59,9 @@ public final class CheckpointTransferTarget implements FuzzTarget {
                             OutputStream.nullOutputStream(),
                             0,
                             0,
+                            null,
                             pacer,
-                            () -> {});
+                            _ -> {});
         } catch (IOException refusal) {
             assertThat(refusal).isNotInstanceOf(DamagedStoreException.class);
         }
@@ -69,7 +73,7 @@ public final class CheckpointTransferTarget implements FuzzTarget {
                             OutputStream.nullOutputStream(),
                             pacer,
                             _ -> new CheckpointSnapshot(
-                                    outgoing, 1, List.of(new TransferFile("manifest", 3)), Map.of()));
+                                    outgoing, 1, List.of(new TransferFile("manifest", 3)), Map.of(), Set.of()));
         } catch (IOException refusal) {
             assertThat(refusal).isNotInstanceOf(DamagedStoreException.class);
         }

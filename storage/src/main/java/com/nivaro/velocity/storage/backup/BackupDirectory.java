@@ -171,7 +171,7 @@ public record BackupDirectory(Path root) {
         }
         Directories.syncPath(records);
         Directories.syncPath(target);
-        store.installIncoming(0);
+        store.installIncoming(0, _ -> true);
     }
 
     /** Passes the chunks of the log entries that follow the checkpoint of {@code partition} to {@code consumer}. */

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.checkpoint.CheckpointSnapshot.Offer;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -12,11 +13,13 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The receiving end of checkpoint transfers for one partition. Thread-safe; transfers run one at a time. */
 final class CheckpointReceiver {
@@ -28,8 +31,8 @@ final class CheckpointReceiver {
     private long lastAttemptNanos = System.nanoTime();
 
     interface Installer {
-        /** Verifies the received directory and moves it into place. */
-        void installFiles() throws IOException;
+        /** Verifies the files that were copied, and installs the received directory. */
+        void installFiles(Set<String> copiedNames) throws IOException;
     }
 
     CheckpointReceiver(Path directory) {
@@ -39,12 +42,15 @@ final class CheckpointReceiver {
     /**
      * Returns false if the sender has no checkpoint at or after {@code minimumIndex}. Throws, and deletes what it has
      * received, as soon as the rest would leave less than {@code reserveBytes} of the disk free.
+     *
+     * @param own the receiver's checkpoint, whose immutable files are not copied again; or null
      */
     boolean receiveSnapshot(
             InputStream input,
             OutputStream output,
             long minimumIndex,
             long reserveBytes,
+            @Nullable CheckpointSnapshot own,
             Pacer pacer,
             Installer installer)
             throws IOException {
@@ -52,14 +58,15 @@ final class CheckpointReceiver {
         lock.lock();
         try {
             stream.sendMessage(new ByteWriter()
-                    .writeByte(TransferStream.VERSION)
+                    .writeByte(CheckpointSender.VERSION)
                     .writeVarLong(minimumIndex)
                     .toByteArray());
-            List<TransferFile> files = new ByteReader(stream.receiveMessage()).readList(TransferFile::readFrom);
-            if (files.isEmpty()) {
+            List<Offer> offers = new ByteReader(stream.receiveMessage()).readList(Offer::readFrom);
+            if (offers.isEmpty()) {
                 return false;
             }
-            prepareDirectory(files);
+            prepareDirectory(offers.stream().map(Offer::file).toList());
+            List<TransferFile> files = requestMissingFiles(stream, offers, own);
             long missingBytes =
                     files.stream().mapToLong(this::countMissingBytes).sum();
             for (TransferFile file : files) {
@@ -69,7 +76,7 @@ final class CheckpointReceiver {
                 file.receiveContent(stream, directory.resolve(file.name()), pacer);
             }
             Directories.syncPath(directory);
-            installer.installFiles();
+            installer.installFiles(files.stream().map(TransferFile::name).collect(Collectors.toSet()));
             stream.reportResult(true);
             return true;
         } catch (MalformedDataException cause) {
@@ -95,7 +102,31 @@ final class CheckpointReceiver {
         }
     }
 
-    /** Deletes the files of earlier attempts that are not in {@code files}. */
+    /**
+     * Links the offered files that {@code own} has, and returns the others. A copy that takes longer than the sender
+     * keeps its log is followed by a much shorter one, so that a replica of any size catches up.
+     */
+    private List<TransferFile> requestMissingFiles(
+            TransferStream stream, List<Offer> offers, @Nullable CheckpointSnapshot own) throws IOException {
+        Set<Offer> ownOffers = own == null ? Set.of() : Set.copyOf(own.listOffers());
+        List<TransferFile> missingFiles = new ArrayList<>();
+        var requests = new ByteWriter();
+        for (Offer offer : offers) {
+            String name = offer.file().name();
+            if (own != null && own.immutableNames().contains(name) && ownOffers.contains(offer)) {
+                Files.deleteIfExists(directory.resolve(name));
+                Files.createLink(directory.resolve(name), own.directory().resolve(name));
+                requests.writeBoolean(false);
+            } else {
+                missingFiles.add(offer.file());
+                requests.writeBoolean(true);
+            }
+        }
+        stream.sendMessage(requests.toByteArray());
+        return missingFiles;
+    }
+
+    /** Deletes the files of earlier attempts that are not in {@code files}, and links, through which nothing may write. */
     private void prepareDirectory(List<TransferFile> files) throws IOException {
         Set<String> names = files.stream().map(TransferFile::name).collect(Collectors.toSet());
         if (names.size() < files.size()) {
@@ -105,6 +136,11 @@ final class CheckpointReceiver {
             throw new MalformedDataException("a file is in a subdirectory, as in a checkpoint of release 0.1.0");
         }
         Directories.deleteChildrenExcept(Files.createDirectories(directory), names);
+        for (Path path : Directories.listChildren(directory)) {
+            if (!Files.getAttribute(path, "unix:nlink").equals(1)) {
+                Directories.deleteRecursively(path);
+            }
+        }
     }
 
     private long countMissingBytes(TransferFile file) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.storage.checkpoint.CheckpointSnapshot.Offer;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class CheckpointSender {
     /** How long the snapshot of a failed transfer is kept, so that merges do not undo the receiver's progress. */
     private static final Duration PIN_DURATION = Duration.ofMinutes(2);
+
+    /** Version 1 had no content hashes. */
+    static final int VERSION = 2;
 
     private final DirectoryDeleter deleter;
     private final AtomicReference<@Nullable Pin> pin = new AtomicReference<>();
@@ -48,10 +52,18 @@ final class CheckpointSender {
         }
         boolean isIntact;
         try {
+            stream.sendMessage(encodeListing(snapshot.listOffers()));
+            byte[] isRequested = stream.receiveMessage();
             List<TransferFile> files = snapshot.files();
-            stream.sendMessage(encodeListing(files));
-            for (TransferFile file : files) {
-                file.sendContent(stream, snapshot.directory().resolve(file.name()), pacer);
+            if (isRequested.length != files.size()) {
+                throw new IOException(
+                        "the receiver answered for %s of %s files".formatted(isRequested.length, files.size()));
+            }
+            for (int index = 0; index < files.size(); index++) {
+                if (isRequested[index] != 0) {
+                    TransferFile file = files.get(index);
+                    file.sendContent(stream, snapshot.directory().resolve(file.name()), pacer);
+                }
             }
             isIntact = stream.receiveBoolean();
         } catch (IOException failure) {
@@ -86,9 +98,8 @@ final class CheckpointSender {
         var request = new ByteReader(stream.receiveMessage());
         try {
             int version = request.readByte();
-            if (version != TransferStream.VERSION) {
-                throw new IOException(
-                        "transfer request has version=%s, expected %s".formatted(version, TransferStream.VERSION));
+            if (version != VERSION) {
+                throw new IOException("transfer request has version=%s, expected %s".formatted(version, VERSION));
             }
             return request.readVarLong();
         } catch (MalformedDataException cause) {
@@ -96,8 +107,8 @@ final class CheckpointSender {
         }
     }
 
-    private static byte[] encodeListing(List<TransferFile> files) {
-        return new ByteWriter().writeList(files, TransferFile::writeTo).toByteArray();
+    private static byte[] encodeListing(List<Offer> offers) {
+        return new ByteWriter().writeList(offers, Offer::writeTo).toByteArray();
     }
 
     private void deleteSnapshot(@Nullable Pin released) throws IOException {

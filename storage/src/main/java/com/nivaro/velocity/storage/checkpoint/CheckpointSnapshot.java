@@ -1,5 +1,7 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -7,6 +9,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * A directory with a manifest and hard links to the files of its checkpoint, which keep them from being deleted. The
@@ -16,7 +19,29 @@ import java.util.Map;
  * @param contentHashes identify the content of the files that can grow, by name
  */
 public record CheckpointSnapshot(
-        Path directory, long index, List<TransferFile> files, Map<String, Long> contentHashes) {
+        Path directory,
+        long index,
+        List<TransferFile> files,
+        Map<String, Long> contentHashes,
+        Set<String> immutableNames) {
+    /** A file as the sender of a transfer lists it. An index file has no hash, because its name is random. */
+    record Offer(TransferFile file, long contentHash) {
+        static Offer readFrom(ByteReader in) {
+            return new Offer(TransferFile.readFrom(in), in.readLong());
+        }
+
+        void writeTo(ByteWriter out) {
+            file.writeTo(out);
+            out.writeLong(contentHash);
+        }
+    }
+
+    List<Offer> listOffers() {
+        return files.stream()
+                .map(file -> new Offer(file, contentHashes.getOrDefault(file.name(), 0L)))
+                .toList();
+    }
+
     /** Fills the empty {@code directory} from the store directory {@code source}. */
     static CheckpointSnapshot linkFiles(Manifest manifest, Path source, Path directory, Pacer pacer)
             throws IOException {
@@ -32,6 +57,7 @@ public record CheckpointSnapshot(
                 directory,
                 manifest.getIndex(),
                 List.copyOf(files),
-                manifest.history().segments().listContentHashes());
+                manifest.history().segments().listContentHashes(),
+                manifest.history().listImmutableFiles());
     }
 }

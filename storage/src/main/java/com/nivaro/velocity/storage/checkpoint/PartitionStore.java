@@ -24,6 +24,8 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -225,9 +227,22 @@ public final class PartitionStore implements AutoCloseable {
         long requiredIndex = Math.max(Math.max(0, minimumIndex), manifest.getIndex());
         // A copy that replaces a checkpoint may use the reserve, because it frees the older files.
         long reserveBytes = getCheckpoint() == null ? DiskReserve.computeBytes(Files.getFileStore(paths.root())) : 0;
-        boolean isInstalled = receiver.receiveSnapshot(
-                input, output, requiredIndex, reserveBytes, pacer, () -> installIncoming(requiredIndex));
-        return isInstalled ? getCheckpoint() : null;
+        CheckpointSnapshot own = hasDamage ? null : createSnapshot(0);
+        try {
+            boolean isInstalled = receiver.receiveSnapshot(
+                    input,
+                    output,
+                    requiredIndex,
+                    reserveBytes,
+                    own,
+                    pacer,
+                    copiedNames -> installIncoming(requiredIndex, copiedNames::contains));
+            return isInstalled ? getCheckpoint() : null;
+        } finally {
+            if (own != null) {
+                discardQuietly(own.directory());
+            }
+        }
     }
 
     @Override
@@ -291,11 +306,14 @@ public final class PartitionStore implements AutoCloseable {
         context.fileDeleter().discardPath(snapshot.directory());
     }
 
-    /** Does not use {@link #callWithLock}, because damage in the received files is not damage of this store. */
-    public void installIncoming(long minimumIndex) throws IOException {
+    /**
+     * Verifies the incoming files whose names {@code newNames} accepts, and replaces this store. It does not use {@link
+     * #callWithLock}, because damage in those files is not damage of this store.
+     */
+    public void installIncoming(long minimumIndex, Predicate<String> newNames) throws IOException {
         Path incoming = paths.getIncoming();
         int partition = manifest.partition();
-        FileVerifier.verifyFiles(incoming, partition, _ -> true, new Pacer(Long.MAX_VALUE));
+        FileVerifier.verifyFiles(incoming, partition, newNames, new Pacer(Long.MAX_VALUE));
         updateLock.lock();
         try {
             restoreManifest(getOpenStore());
@@ -308,7 +326,8 @@ public final class PartitionStore implements AutoCloseable {
             }
             replaceStore(openAndCommit(moveIncoming(partition, previous.storeNumber() + 1)));
             hasDamage = false;
-            deleteReplacedFiles(previous);
+            Stream.of(paths.getStore(previous.storeNumber()), paths.getQuarantine(), paths.getDamageMarker())
+                    .forEach(this::discardQuietly);
         } finally {
             updateLock.unlock();
         }
@@ -386,14 +405,12 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    /** The transfer has succeeded by now, so a failure must not be reported as its failure. */
-    private void deleteReplacedFiles(Manifest previous) {
+    /** A transfer may have succeeded by now, so a failure must not be reported as its failure. */
+    private void discardQuietly(Path path) {
         try {
-            context.fileDeleter().discardPath(paths.getStore(previous.storeNumber()));
-            context.fileDeleter().discardPath(paths.getQuarantine());
-            Files.deleteIfExists(paths.getDamageMarker());
+            context.fileDeleter().discardPath(path);
         } catch (IOException failure) {
-            LOGGER.warn("Cannot delete the replaced files of {}", paths.root(), failure);
+            LOGGER.warn("Cannot delete {}", path, failure);
         }
     }
 

@@ -6,12 +6,16 @@ import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.index.Fingerprinter;
 import com.nivaro.velocity.storage.history.index.IndexState;
 import com.nivaro.velocity.storage.history.index.RunIndex;
+import com.nivaro.velocity.storage.history.segment.Segment;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
 import com.nivaro.velocity.storage.history.segment.SegmentStore;
+import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 
@@ -43,6 +47,18 @@ public record HistoryState(SegmentState segments, IndexState index, long stateRe
         Map<String, Long> files = new HashMap<>(segments.listFiles());
         files.putAll(index.listFiles());
         return files;
+    }
+
+    /** Returns the names of the large files that never grow again, so that two stores may share them by hard links. */
+    public Set<String> listImmutableFiles() {
+        Set<String> names = new HashSet<>(index.listFiles().keySet());
+        segments.segments().stream()
+                .filter(Segment::isSealed)
+                .forEach(segment -> names.add(segment.file().getName()));
+        segments.dictionaries().stream()
+                .filter(DictionaryState::isRetired)
+                .forEach(dictionary -> names.add(dictionary.texts().getName()));
+        return names;
     }
 
     /** Reads the files in {@code directory} whose names {@code fileNames} accepts, and verifies their checksums. */

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -106,6 +107,39 @@ class CheckpointTransferTest {
     }
 
     @Test
+    void copiesNoImmutableFileTwiceUnlessItIsARepair() throws Exception {
+        sealSegments(source);
+        transferCheckpoint(0, NO_FAULT);
+        long firstBytes = receivedBytes;
+        target.writeCheckpointsThrough(5);
+        source.writeCheckpointsThrough(5);
+
+        transferCheckpoint(0, NO_FAULT);
+
+        assertThat(receivedBytes).isLessThan(firstBytes / 2);
+        target.store.verifyChecksums();
+        target.store.reportDamage();
+        transferCheckpoint(0, NO_FAULT);
+        assertThat(receivedBytes).isGreaterThan(firstBytes);
+    }
+
+    @Test
+    void writesNothingThroughTheLinksOfAnInterruptedTransfer(@TempDir Path directory) throws Exception {
+        sealSegments(source);
+        transferCheckpoint(0, NO_FAULT);
+        source.writeCheckpointsThrough(5);
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(5, 100_000));
+        source.close();
+        // The other source has the same file names, with other content.
+        source = new StoreFixture(directory, RECORD_COUNT);
+        source.writeCheckpointsThrough(5);
+
+        assertThatIOException().isThrownBy(() -> transferCheckpoint(5, 5_000_000));
+
+        target.store.verifyChecksums();
+    }
+
+    @Test
     void rejectsDamagedCheckpointAndMarksOnlyTheSender() throws Exception {
         StoreFixture.flipByte(source.findLargestFile("segment-.*"), 500_000);
 
@@ -130,7 +164,8 @@ class CheckpointTransferTest {
             var listing = new ByteArrayOutputStream();
             new TransferStream(InputStream.nullInputStream(), listing)
                     .sendMessage(new ByteWriter()
-                            .writeList(List.of(file), TransferFile::writeTo)
+                            .writeList(
+                                    List.of(new CheckpointSnapshot.Offer(file, 0)), CheckpointSnapshot.Offer::writeTo)
                             .toByteArray());
             assertThatIOException()
                     .isThrownBy(() -> target.store.receiveCheckpoint(
@@ -146,7 +181,9 @@ class CheckpointTransferTest {
         var listing = new ByteArrayOutputStream();
         new TransferStream(InputStream.nullInputStream(), listing)
                 .sendMessage(new ByteWriter()
-                        .writeList(List.of(new TransferFile("manifest", 100)), TransferFile::writeTo)
+                        .writeList(
+                                List.of(new CheckpointSnapshot.Offer(new TransferFile("manifest", 100), 0)),
+                                CheckpointSnapshot.Offer::writeTo)
                         .toByteArray());
         Path incoming = Files.createDirectory(directory.resolve("incoming"));
         Files.write(incoming.resolve("manifest"), new byte[50]);
@@ -159,8 +196,9 @@ class CheckpointTransferTest {
                                 OutputStream.nullOutputStream(),
                                 0,
                                 reserveBytes,
+                                null,
                                 pacer,
-                                () -> {}))
+                                _ -> {}))
                 .withMessageContaining("needs 50 more bytes");
         assertThat(incoming).doesNotExist();
     }
@@ -176,6 +214,11 @@ class CheckpointTransferTest {
         isExempt.set(false);
         transferCheckpoint(0, NO_FAULT);
         assertThat(shared.getAcquiredBytes()).isPositive();
+    }
+
+    private static void sealSegments(StoreFixture fixture) throws IOException {
+        var shortRetention = new RecordExpiry.Stream(1, Long.MIN_VALUE);
+        fixture.writeRecords(new RecordExpiry(1, 0, 0, List.of(shortRetention)), _ -> {});
     }
 
     /** Runs both ends over pipes, and corrupts the byte at {@code faultOffset} of what the receiver reads. */

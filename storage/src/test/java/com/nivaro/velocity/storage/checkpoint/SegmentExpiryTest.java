@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.format.EventRecord;
+import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.record.RecordGeneration;
@@ -126,6 +127,22 @@ class SegmentExpiryTest {
         fixture.writeRecords(createExpiry(START + 24 * HOUR - 1), _ -> {});
         assertThat(fixture.store.readRecords(keys)).containsExactly(null, value);
         fixture.writeRecords(createExpiry(START + 24 * HOUR), _ -> {});
+        assertThat(fixture.store.readRecords(keys)).containsOnlyNulls();
+    }
+
+    @Test
+    void deletesSpilledDeltasOnceTheyAreTrimmed() throws IOException {
+        List<byte[]> keys = List.of(OutboxRecord.createKey(1, 0));
+        byte[] value = new ByteWriter()
+                .writeByte(1)
+                .writeLong(500)
+                .writeBytes(new byte[40_000])
+                .toByteArray();
+        fixture.writeRecords(RecordExpiry.NONE, records -> TestRecords.putRecord(records, keys.getFirst(), value));
+
+        fixture.writeRecords(new RecordExpiry(START, 0, 499, List.of()), _ -> {});
+        assertThat(fixture.store.readRecords(keys)).containsExactly(value);
+        fixture.writeRecords(new RecordExpiry(START, 0, 500, List.of()), _ -> {});
         assertThat(fixture.store.readRecords(keys)).containsOnlyNulls();
     }
 
