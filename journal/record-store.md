@@ -1,5 +1,7 @@
 # Record store
 
+The [history store](history-store.md) has replaced this design.
+
 ## Problem
 
 Every replica stores every event, and the owner must prove each new event id absent. At 1,000,000 events/s a node inserts
