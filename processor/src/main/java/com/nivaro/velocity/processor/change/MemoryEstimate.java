@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Estimates the memory of a new column in one zone, with the sizes in {@code docs/aggregates.md}. */
 record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long keyWindowMillis) {
-    private static final int BYTES_PER_KEY = 70;
+    private static final int BYTES_PER_KEY = 57;
 
     /** The expected number of running extremes among n random values is about ln n. */
     private static final int TYPICAL_EXTREME_COUNT = 4;

@@ -11,7 +11,6 @@ import static java.lang.Integer.numberOfTrailingZeros;
 
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -108,20 +107,6 @@ final class KeyIndex {
                 mergeSparseSegments(directory.getFirstPosition(position));
             }
         }
-    }
-
-    /** Visits the ids of the segment that covers {@code position}, and returns the position after that segment. */
-    long visitSegment(long position, IntConsumer visitor) {
-        if (keyCount == 0) {
-            return SegmentDirectory.POSITION_COUNT;
-        }
-        long address = directory.getAddress(position);
-        for (long bucket = address; bucket < address + segmentBytes; bucket += KeyBucket.BYTES) {
-            for (int slots = matchUsedSlots(bucket); slots != 0; slots &= slots - 1) {
-                visitor.accept(getId(bucket, numberOfTrailingZeros(slots)));
-            }
-        }
-        return directory.getFirstPosition(position) + directory.getPositionCount(position);
     }
 
     private static boolean tryReplaceId(long bucket, int tag, int id, int nextId) {

@@ -63,12 +63,11 @@ final class KeyRecord {
         putLong(record + KEY_OFFSET + Long.BYTES, key.secondWord);
     }
 
-    /** Writes the {@code i32} hash, the {@code var} length and the bytes of a record's key. */
     static void writeKey(long record, ByteWriter writer) {
         long tag = getTag(record);
         long content = getLong(record + KEY_OFFSET);
         int length = hasExternalKey(record) ? (int) tag >>> 8 : (int) (tag & 0xFF) - 1;
-        int start = writer.writeInt(getHash(tag)).writeVarLong(length).getSize();
+        int start = writer.getSize();
         if (hasExternalKey(record)) {
             Words.writeBlock(content, length, writer);
         } else {

@@ -6,7 +6,6 @@ import com.nivaro.velocity.processor.memory.RawMemory;
 import com.nivaro.velocity.processor.window.tree.BlockCache;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
-import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
 
 /**
@@ -134,13 +133,17 @@ final class KeyTable {
         prefetchedCount = hashCount;
         prefetchedIndex = 0;
         prefetchedFreedPageCount = records.getFreedPageCount();
+        int absentCount = 0;
         for (int position = 0; position < hashCount; position++) {
             int id = index.findKey(hashes[position], null);
             prefetchedIds[position] = id;
-            if (id != NO_ID) {
+            if (id == NO_ID) {
+                absentCount++;
+            } else {
                 prefetcher.queueRange(records.getAddress(id), recordBytes);
             }
         }
+        records.prefetchAllocations(absentCount, prefetcher);
     }
 
     private void prefetchLongKeys(Prefetcher prefetcher) {
@@ -154,11 +157,6 @@ final class KeyTable {
     /** Returns the id that {@link PrefetchStep#RECORDS} has just found for a hash, or {@link RecordPool#NO_ID}. */
     int getPrefetchedId(int position) {
         return prefetchedIds[position];
-    }
-
-    /** Writes the keys of the segment that covers {@code position}, and returns the position after that segment. */
-    long copySegmentKeys(long position, ByteWriter writer) {
-        return index.visitSegment(position, id -> KeyRecord.writeKey(records.getAddress(id), writer));
     }
 
     private int getHash(int id) {

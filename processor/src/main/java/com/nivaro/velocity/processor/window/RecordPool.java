@@ -5,6 +5,7 @@ import static com.nivaro.velocity.processor.memory.RawMemory.putInt;
 import static com.nivaro.velocity.processor.memory.RawMemory.putLong;
 
 import com.nivaro.velocity.processor.memory.RawMemory;
+import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -41,7 +42,7 @@ final class RecordPool {
     private int[] usedCounts = {};
     private int[] freeListHeads = {};
     private int cachedCount;
-    private int firstPageBytes;
+    private int firstPageCapacity;
 
     /** Every page before it is full. */
     private int lowestOpenPage = FIRST_PAGE;
@@ -80,7 +81,36 @@ final class RecordPool {
 
     /** Returns the number of used and free records of a page. */
     int getCapacity(int page) {
-        return addresses[page] == 0 ? 0 : page == FIRST_PAGE ? firstPageBytes / recordBytes : recordsPerPage;
+        return addresses[page] == 0 ? 0 : page == FIRST_PAGE ? firstPageCapacity : recordsPerPage;
+    }
+
+    /** Returns whether {@code id} is a used or a free record, rather than part of a freed page. */
+    boolean hasAddress(int id) {
+        return id != NO_ID && (id & INDEX_MASK) < getCapacity(id >>> INDEX_BITS);
+    }
+
+    /** Returns the highest id below {@code id} that {@linkplain #hasAddress has an address}, or {@link #NO_ID}. */
+    int findPreviousId(int id) {
+        for (int page = (id - 1) >> INDEX_BITS; page >= FIRST_PAGE; page--) {
+            if (getCapacity(page) > 0) {
+                return Math.min(id, getFirstId(page) + getCapacity(page)) - 1;
+            }
+        }
+        return NO_ID;
+    }
+
+    /** Queues the records that the next {@code count} allocations will probably return. */
+    void prefetchAllocations(int count, Prefetcher prefetcher) {
+        for (int index = cachedCount - 1; index >= 0 && count > 0; index--, count--) {
+            prefetcher.queueWord(getAddress(cachedIds[index]));
+        }
+        int page = lowestOpenPage;
+        if (count > 0 && page < addresses.length && usedCounts[page] < getCapacity(page)) {
+            boolean hasFreeList = freeListHeads[page] != NO_ID;
+            int id = hasFreeList ? freeListHeads[page] : getFirstId(page) + usedCounts[page];
+            int adjacentCount = hasFreeList ? 1 : Math.min(count, getCapacity(page) - usedCounts[page]);
+            prefetcher.queueRange(getAddress(id), adjacentCount * recordBytes);
+        }
     }
 
     /** Returns whether a record should be replaced by a new one, so that the pool can shrink. */
@@ -161,7 +191,7 @@ final class RecordPool {
         int byteCount = PAGE_BYTES;
         if (page == FIRST_PAGE) {
             byteCount = Math.max(MIN_PAGE_BYTES, 2 * Integer.highestOneBit(usedBytes + recordBytes - 1));
-            firstPageBytes = byteCount;
+            firstPageCapacity = byteCount / recordBytes;
         }
         long handle = allocator.allocateBlock(byteCount);
         RawMemory.zeroBytes(SlabAllocator.getAddress(handle), byteCount);

@@ -52,7 +52,11 @@ final class TreeTable {
 
     /** Opens a key for reading if it has an entry after {@code cutoff}; the caller then calls {@link #closeUnchanged}. */
     boolean tryOpenKey(WindowKey key, long cutoff) {
-        int id = keys.findKey(key);
+        return tryOpenRecord(keys.findKey(key), cutoff);
+    }
+
+    /** Like {@link #tryOpenKey}, for the id of a key or {@link RecordPool#NO_ID}. */
+    boolean tryOpenRecord(int id, long cutoff) {
         openContent = id == RecordPool.NO_ID ? NONE : keys.getContent(id);
         if (openContent == NONE || getNewestTime(openContent) <= cutoff) {
             return false;
@@ -61,8 +65,7 @@ final class TreeTable {
         if (isInline(openContent)) {
             inlineEntry[0] = getNewestTime(openContent);
             inlineEntry[1] = value;
-            entries.selectTree(NONE);
-            entries.putEntry(inlineEntry);
+            entries.selectNewTree(inlineEntry);
         } else {
             entries.selectTree(value);
         }
@@ -93,7 +96,7 @@ final class TreeTable {
         long value = entries.getRoot();
         int kind = KIND_TREE;
         if (entries.hasOneEntry()) {
-            long entry = entries.findFloor(Long.MAX_VALUE);
+            long entry = entries.getOnlyEntry();
             if (getWord(entry, 0) == newestTime && (entryLongs == 2 || getWord(entry, 2) == 0)) {
                 kind = KIND_INLINE;
                 value = getWord(entry, 1);
@@ -108,11 +111,15 @@ final class TreeTable {
     void prefetchKeys(KeyTable.PrefetchStep step, int[] hashes, int hashCount, Prefetcher prefetcher) {
         keys.prefetchKeys(step, hashes, hashCount, prefetcher);
         for (int index = 0; step == KeyTable.PrefetchStep.BLOCKS && index < hashCount; index++) {
-            int id = keys.getPrefetchedId(index);
-            if (id != RecordPool.NO_ID && !isInline(keys.getContent(id))) {
-                prefetcher.queueRange(
-                        SlabAllocator.getAddress(getLong(keys.getContent(id) + VALUE_OFFSET)), 4 * Long.BYTES);
-            }
+            prefetchRoot(keys.getPrefetchedId(index), prefetcher);
+        }
+    }
+
+    /** {@code id} may also be a free record or {@link RecordPool#NO_ID}. */
+    void prefetchRoot(int id, Prefetcher prefetcher) {
+        if (id != RecordPool.NO_ID && keys.hasKey(id) && !isInline(keys.getContent(id))) {
+            prefetcher.queueRange(
+                    SlabAllocator.getAddress(getLong(keys.getContent(id) + VALUE_OFFSET)), 4 * Long.BYTES);
         }
     }
 

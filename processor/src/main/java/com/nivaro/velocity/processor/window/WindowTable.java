@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 final class WindowTable implements AutoCloseable {
     private static final int DIGIT_COUNT = 3;
 
+    /** Unless totals need them, edges wait for this much time, so that more cache misses overlap in a slice. */
+    private static final long BATCH_MILLIS = 8;
+
     private final long windowMillis;
     private final int firstColumn;
     private final int columnCount;
@@ -27,6 +30,9 @@ final class WindowTable implements AutoCloseable {
 
     /** The cutoff of log time at the last {@link #expireSlice}. */
     private long expiryCutoff;
+
+    private long sweptReadCutoff;
+    private boolean isSweepBehind;
 
     /** {@code firstColumn} is the index of this window's first column among those of its store. */
     WindowTable(WindowSpec window, int firstColumn, long[] buffer, Prefetcher prefetcher) {
@@ -66,7 +72,7 @@ final class WindowTable implements AutoCloseable {
     void addEvent(WindowKey key, long eventTime, long[] values, long logTime, long @Nullable [] totals) {
         clock.addEventTime(eventTime);
         long cutoff = getCutoff(logTime);
-        if (cutoff != expiryCutoff) {
+        if (Math.abs(cutoff - expiryCutoff) >= BATCH_MILLIS) {
             expireSlice(cutoff);
         }
         int lowestId = RecordPool.NO_ID;
@@ -90,10 +96,19 @@ final class WindowTable implements AutoCloseable {
 
     /** Moves the edges by a slice each, and returns whether either has further to go. */
     boolean sweepSlice(long logTime, long readTime) {
-        boolean isBehind = expireSlice(getCutoff(logTime));
-        for (SlidingTotals totals : totalsByDigit) {
-            isBehind |= totals != null && totals.moveReadEdge(getCutoff(readTime));
+        long cutoff = getCutoff(logTime);
+        long readCutoff = getCutoff(readTime);
+        boolean isBehind = false;
+        if (isSweepBehind || Math.abs(cutoff - expiryCutoff) >= BATCH_MILLIS) {
+            isBehind = expireSlice(cutoff);
         }
+        if (isSweepBehind || Math.abs(readCutoff - sweptReadCutoff) >= BATCH_MILLIS) {
+            sweptReadCutoff = readCutoff;
+            for (SlidingTotals totals : totalsByDigit) {
+                isBehind |= totals != null && totals.moveReadEdge(readCutoff);
+            }
+        }
+        isSweepBehind = isBehind;
         return isBehind;
     }
 
@@ -119,6 +134,7 @@ final class WindowTable implements AutoCloseable {
                 isBehind |= totals.expireSlice(cutoff);
             }
         }
+        isSweepBehind |= isBehind;
         return isBehind;
     }
 

@@ -103,6 +103,31 @@ class AggregateTablePropertyTest {
         }
     }
 
+    @Test
+    void snapshotPassHasEveryKeyAlthoughSweepsMoveThem() {
+        try (AggregateTable table = createTable(Function.SUM);
+                AggregateTable restored = createTable(Function.SUM)) {
+            int keyCount = 20_000;
+            for (int keyIndex = 0; keyIndex < keyCount; keyIndex++) {
+                events.add(new Event(15 * keyIndex, keyIndex % 50 == 0 ? logTime : logTime - 6000, keyIndex));
+                addEvent(table, Function.SUM, events.getLast());
+            }
+            logTime += 3000;
+            SnapshotCursor cursor = new SnapshotCursor(table);
+            for (int step = 0; !cursor.isFinished(); step++) {
+                writeSnapshotSlice(cursor);
+                if (step % 20 == 0) {
+                    logTime += 3;
+                    table.sweepSlice(logTime);
+                }
+            }
+            checkpoint.forEach(input -> input.accept(restored));
+            for (int keyIndex = 0; keyIndex < keyCount; keyIndex += 50) {
+                checkKey(restored, Function.SUM, 15 * keyIndex, logTime);
+            }
+        }
+    }
+
     private static AggregateTable createTable(Function function) {
         TimeWindow window = new TimeWindow.Sliding(WINDOW_MILLIS, 1);
         return switch (function) {

@@ -11,6 +11,7 @@ final class BatchedStore {
     /** The time from logging an entry to applying it. */
     static final long READ_AHEAD_MILLIS = 4;
 
+    private static final double ZIPF_EXPONENT = 0.7;
     private static final int MAX_BATCH_SIZE = 4096;
 
     /** The size of a sensitive value's hash in the {@code text} encoding. */
@@ -34,6 +35,10 @@ final class BatchedStore {
     /** Returns an event's age: up to 300 ms, and up to 5 s for 0.5%. */
     static long generateLateness(SplittableRandom random) {
         return random.nextInt(random.nextInt(200) == 0 ? 5000 : 300);
+    }
+
+    static long generateRank(SplittableRandom random, int keyCount) {
+        return (long) (keyCount * Math.pow(random.nextDouble(), 1 / (1 - ZIPF_EXPONENT)));
     }
 
     static long generateAmount(SplittableRandom random) {

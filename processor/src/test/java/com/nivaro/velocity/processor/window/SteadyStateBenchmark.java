@@ -19,7 +19,6 @@ final class SteadyStateBenchmark {
     private static final int PARTITION_COUNT = 3;
     private static final int CARDS_PER_PARTITION = 40_000_000 / CLUSTER_PARTITION_COUNT;
     private static final int MERCHANTS_PER_PARTITION = 2_000_000 / CLUSTER_PARTITION_COUNT;
-    private static final double ZIPF_EXPONENT = 0.7;
     private static final double HOT_MERCHANT_SHARE = 0.05;
     private static final double CARD_READS_PER_EVENT = 0.2 / 3;
     private static final double MERCHANT_READS_PER_EVENT = 0.05 / 3;
@@ -89,7 +88,9 @@ final class SteadyStateBenchmark {
             long time = logTime - BatchedStore.generateLateness(random);
             long amount = BatchedStore.generateAmount(random);
             boolean isBurst = count == 0 && logTime % 2 == 0 && partition == logTime / 10_000 % 6;
-            long card = isBurst ? logTime / 10_000 * 7919 % CARDS_PER_PARTITION : generateRank(CARDS_PER_PARTITION);
+            long card = isBurst
+                    ? logTime / 10_000 * 7919 % CARDS_PER_PARTITION
+                    : BatchedStore.generateRank(random, CARDS_PER_PARTITION);
             cards[partition].queueEvent(card, time, amount);
             merchants[partition].queueEvent(generateMerchant(partition), time, amount);
         }
@@ -98,7 +99,7 @@ final class SteadyStateBenchmark {
     private void readKeys(int partition, int eventCount, CallTimes readTimes) {
         long asOf = logTime + BatchedStore.READ_AHEAD_MILLIS;
         for (double due = eventCount * CARD_READS_PER_EVENT; due > random.nextDouble(); due--) {
-            cards[partition].readKey(generateRank(CARDS_PER_PARTITION), asOf, totals, readTimes);
+            cards[partition].readKey(BatchedStore.generateRank(random, CARDS_PER_PARTITION), asOf, totals, readTimes);
         }
         for (double due = eventCount * MERCHANT_READS_PER_EVENT; due > random.nextDouble(); due--) {
             merchants[partition].readKey(generateMerchant(partition), asOf, totals, readTimes);
@@ -128,11 +129,7 @@ final class SteadyStateBenchmark {
     /** The first partition has the hot merchant. */
     private long generateMerchant(int partition) {
         boolean isHot = partition == 0 && random.nextDouble() < HOT_MERCHANT_SHARE * PARTITION_COUNT;
-        return isHot ? -1 : generateRank(MERCHANTS_PER_PARTITION);
-    }
-
-    private long generateRank(int keyCount) {
-        return (long) (keyCount * Math.pow(random.nextDouble(), 1 / (1 - ZIPF_EXPONENT)));
+        return isHot ? -1 : BatchedStore.generateRank(random, MERCHANTS_PER_PARTITION);
     }
 
     private static String formatNodeSize(BatchedStore[] stores) {

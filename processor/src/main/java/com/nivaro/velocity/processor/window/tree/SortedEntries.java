@@ -54,6 +54,17 @@ public final class SortedEntries {
         root = rootHandle;
     }
 
+    /** Selects a new tree that has only {@code entry}. */
+    public void selectNewTree(long[] entry) {
+        root = nodes.allocateNode(0, 1);
+        storeEntry(getOnlyEntry(), entry);
+    }
+
+    /** Requires {@link #hasOneEntry}. */
+    public long getOnlyEntry() {
+        return nodes.getRecord(root, 0);
+    }
+
     public long getRoot() {
         return root;
     }
@@ -195,10 +206,14 @@ public final class SortedEntries {
         } else {
             node = nodes.resizeNode(node, index, 1);
         }
-        for (int word = 0; word < entryLongs; word++) {
-            putLong(nodes.getRecord(node, index) + (long) word * Long.BYTES, entry[word]);
-        }
+        storeEntry(nodes.getRecord(node, index), entry);
         return node;
+    }
+
+    private void storeEntry(long address, long[] entry) {
+        for (int word = 0; word < entryLongs; word++) {
+            putLong(address + (long) word * Long.BYTES, entry[word]);
+        }
     }
 
     private long removeFrom(long node) {
