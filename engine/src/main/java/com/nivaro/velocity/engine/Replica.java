@@ -94,6 +94,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         deadline = Math.min(deadline, reads.poll(nowNanos));
         replicaState.poll(nowNanos);
         if (nowNanos >= nextSweepNanos) {
+            getState().setReadTime(context.clock().getTimeMillis());
             if (getState().sweep()) {
                 return nowNanos;
             }

@@ -299,6 +299,11 @@ public final class PartitionState implements AutoCloseable {
         return components.windows().sweep(getLogTime());
     }
 
+    /** Announces the time at which reads are answered, so that {@link #sweep} prepares them. It changes no answer. */
+    public void setReadTime(long time) {
+        components.windows().setReadTime(time);
+    }
+
     /** Returns the number of primary and secondary keys that have window state. */
     public long getKeyCount() {
         return components.windows().getKeyCount();

@@ -239,6 +239,20 @@ public final class PartitionWindows implements AutoCloseable {
         return snapshots.beginCheckpoint(logTime);
     }
 
+    /** See {@link WindowStore#setLogTime}. */
+    public void setLogTime(long time) {
+        for (KeyWindows keyWindows : currentWindows) {
+            keyWindows.getColumns().getStore().setLogTime(time);
+        }
+    }
+
+    /** See {@link WindowStore#setReadTime}. */
+    public void setReadTime(long time) {
+        for (KeyWindows keyWindows : currentWindows) {
+            keyWindows.getColumns().getStore().setReadTime(time);
+        }
+    }
+
     public boolean sweep(long logTime) {
         boolean isBehind = snapshots.writeSlice(logTime);
         for (KeyWindows keyWindows : currentWindows) {

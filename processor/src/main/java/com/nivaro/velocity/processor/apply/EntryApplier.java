@@ -58,6 +58,7 @@ public final class EntryApplier {
         epoch = entryEpoch;
         entry.wrap(payload, offset, payload.length - offset);
         components.progress().advanceLogTime(entry.readLong());
+        windows.setLogTime(components.progress().getLogTime());
         while (entry.hasRemaining()) {
             CommandType type = CommandType.read(entry);
             int length = entry.readVarInt();
