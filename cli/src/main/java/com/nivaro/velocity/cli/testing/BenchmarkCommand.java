@@ -129,7 +129,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                             temporaryCluster.getCluster().getDirectory()),
                     nodeSettings);
             ToolCpus toolCpus = ToolCpus.divideCpus(cluster.getRemainingCpus());
-            toolCpus.otherThreads().pinCurrentProcess();
+
             setup = describeCluster(cluster.getState().plan(), allCpus) + "; " + temporaryCluster.describeNetwork();
             System.out.println(setup);
             if (nodeCheckout != null && isFirstRelease(cluster)) {
@@ -140,7 +140,7 @@ public final class BenchmarkCommand implements Callable<Integer> {
                 for (Workload workload : workloads) {
                     // A checkpoint would change the next rate's start or the restart, and needs every node.
                     boolean measuresStorage = results.size() == workloads.size() - 1 && !timesRestart && !killsZone;
-                    results.add(runWorkload(cluster, workload, toolCpus.senders(), probe, measuresStorage));
+                    results.add(runWorkload(cluster, workload, toolCpus, probe, measuresStorage));
                 }
             }
             if (timesRestart) {
@@ -206,13 +206,15 @@ public final class BenchmarkCommand implements Callable<Integer> {
     }
 
     private Result runWorkload(
-            LocalCluster cluster, Workload workload, CpuSet senderCpus, HostProbe probe, boolean measuresStorage)
+            LocalCluster cluster, Workload workload, ToolCpus toolCpus, HostProbe probe, boolean measuresStorage)
             throws InterruptedException {
         System.out.printf("%nOffering %.0f authorizations/s%n", workload.rate());
         ResourceMonitor monitor = new ResourceMonitor(cluster, workload.getMeanRate());
+        toolCpus.otherThreads().pinCurrentProcess();
         HostTimeline host = new HostTimeline(probe);
-        LoadOptions options =
-                cluster.createLoadOptions(System.out).withSenderCpus(senderCpus).withProgressSuffix(host::finishSecond);
+        LoadOptions options = cluster.createLoadOptions(System.out)
+                .withSenderCpus(toolCpus.senders())
+                .withProgressSuffix(host::finishSecond);
         try (LoadRun run = LoadRun.start(workload, options)) {
             Predicate<LocalNode> isKilled =
                     node -> killsZone && node.zone().equals(cluster.getZones().getLast());
@@ -220,6 +222,8 @@ public final class BenchmarkCommand implements Callable<Integer> {
             run.awaitMeasurementStart();
             monitor.recordSamples(workload.duration());
             run.awaitTrafficEnd();
+            // The check of the history is parallel.
+            toolCpus.getGeneratorCpus().pinCurrentProcess();
             long retainedCount = countRetainedEvents(run.getTimeSeries(), workload.retention());
             // Reports a node that crashed, with its log, before the directory is deleted.
             cluster.waitUntilServing(

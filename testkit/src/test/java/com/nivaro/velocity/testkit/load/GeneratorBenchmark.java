@@ -58,7 +58,12 @@ final class GeneratorBenchmark {
                     (threads.getTotalThreadAllocatedBytes() - startBytes) / authorizationCount,
                     process.getResidentBytes() >> 20);
             LoadReport report = run.awaitReport();
-            System.out.printf("send delay %s%nlatency    %s%n", report.sendDelay(), report.authorization());
+            System.out.printf(
+                    Locale.ROOT,
+                    "send delay %s%nlatency    %s, %.0f/s acknowledged%n",
+                    report.sendDelay(),
+                    report.authorization(),
+                    report.achievedRate());
         }
     }
 }
