@@ -61,6 +61,35 @@ Measured with the [generator's stub](load-generator.md#one-cpu-for-a-sender-and-
 | An append or read reports to the observer itself, instead of through two further futures and a callback | Not measured, because the generator has no observer | Kept |
 | Before a batch of responses is completed, one pass loads each request, its callback and its neighbours in the timing wheel | I/O thread 1,233, 1,195 and 1,474 ns against 1,179, 1,048 and 1,599 ns | Rejected. Each miss moved into the new pass and stayed as long, because the loads of one request depend on each other |
 
+## Short timeouts with retries
+
+Callers that give up after 25 ms and try four times quadruple the load during a stall. A node executes what it has read, so afterwards its queue stays longer than the
+timeout and nothing succeeds. We gave the generator's stub a cost of 5 µs per append, offered 100,000/s for 8 s, and stopped it once for 150 ms, which alone makes 1.9% late.
+The machine was loaded. Each variant ran three times, beside the one without a limit.
+
+| Variant | Late | Verdict |
+|---|---|---|
+| No limit | 75% to 100%: it never recovers | |
+| After a timeout, a `PING` that is unanswered for 10 ms closes the connection to new requests until it is answered | 76%, 76%, 98% | Removed; it is in "Hash sensitive values in place, and hold retries back from a backlog". It bounds the backlog, but then releases all waiting requests at once, with little time left, and they time out too |
+| A concurrency limit per partition that halves at a timeout, with a minimum of 8 and a wait of half the timeout | 7.7%, 2.6%, 2.9% | Chosen, with other constants |
+
+The limit is per partition and kind of request, because one per connection would let a partition without a quorum use up the others' share. It leaves timeouts above 500 ms alone.
+
+Runs at twice the stub's capacity were too noisy to choose the constants, with 2,000 to 16,000 answers/s at a load average of 100. So they come from `OverloadModelTest`, a
+discrete-event model of one partition. The cells are the share of its capacity that is answered in time while twice as much is offered:
+
+| Minimum, and wait for a permit | 6 clients | 60 clients | 600 clients |
+|---|---|---|---|
+| No limit | 0 | 0 | 0 |
+| 8, half the timeout | 0.88 | 0.81 | 0 |
+| 8, a quarter | 0.98 | 0.95 | 0 |
+| 2, a quarter | 0.96 | 0.97 | 0.56 |
+| 1, half | 0.91 | 0.91 | 0.76 |
+| **1, a quarter** | 0.97 | 0.98 | 0.98 |
+| 1, no wait | 0.98 | 0.97 | 0.95 |
+
+A wait serves requests that only just miss a permit. Overload has not been measured on a real cluster.
+
 ## A paused replica
 
 One caller in zone c alternated an append and a token read on a real three-node cluster with no injected latency, for 2.5 s per

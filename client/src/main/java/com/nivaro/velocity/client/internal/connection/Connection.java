@@ -54,10 +54,6 @@ public final class Connection {
     private static final int UNREACHABLE_FAILURE_COUNT = 3;
     private static final int MAX_UNSENT_BYTES = 8 * 1024 * 1024;
     private static final long PING_REQUEST_ID = MIN_REQUEST_ID - 1;
-    private static final long BACKLOG_PROBE_REQUEST_ID = MIN_REQUEST_ID - 2;
-    /** A shard without a backlog answers a PING sooner, also from another zone. */
-    private static final int BACKLOG_PROBE_TIMEOUT_MILLIS = 10;
-
     private static final byte[] EMPTY_BODY = {};
     private static final Backoff RECONNECT_BACKOFF = new Backoff(4, 200);
     private static final Logger LOGGER = LoggerFactory.getLogger(Connection.class);
@@ -73,10 +69,6 @@ public final class Connection {
     private boolean ready;
     private boolean closed;
     private boolean probing;
-    /** The timeout of the unanswered PING of {@link #probeBacklog}. */
-    private @Nullable Future<?> backlogProbe;
-
-    private boolean hasBacklog;
     private long schemaVersion;
     private int failureCount;
 
@@ -126,7 +118,7 @@ public final class Connection {
     }
 
     public boolean isWritable() {
-        return ready && !hasBacklog && channel != null && channel.isWritable();
+        return ready && channel != null && channel.isWritable();
     }
 
     public boolean isResponsive() {
@@ -248,30 +240,6 @@ public final class Connection {
         }
     }
 
-    /**
-     * Is called when a request times out with no answer. Unless the shard answers a PING promptly, it gets no further
-     * request until it has read all earlier ones. Otherwise the callers' retries would fill the socket of a stalled
-     * shard, which would later execute them all, long after their timeouts. Measurements: {@code journal/client.md}.
-     */
-    public void probeBacklog() {
-        if (ready && backlogProbe == null) {
-            writeRequest(FrameType.PING, BACKLOG_PROBE_REQUEST_ID, 0, Limits.MAX_TIMEOUT_MILLIS, EMPTY_BODY, 0);
-            backlogProbe =
-                    eventLoop.schedule(() -> hasBacklog = true, BACKLOG_PROBE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
-        }
-    }
-
-    /** Returns whether the connection has held requests back. */
-    private boolean endBacklogProbe() {
-        boolean hadBacklog = hasBacklog;
-        if (backlogProbe != null) {
-            backlogProbe.cancel(false);
-        }
-        backlogProbe = null;
-        hasBacklog = false;
-        return hadBacklog;
-    }
-
     public void reconnect(String reason) {
         replaceSocket(channel, reason);
     }
@@ -291,7 +259,6 @@ public final class Connection {
         ready = false;
         probing = false;
         unansweredCount = 0;
-        endBacklogProbe();
         lastFailure = reason;
         output.clear();
         if (failedChannel.isRegistered()) {
@@ -320,12 +287,7 @@ public final class Connection {
         }
         if (ready && type == FrameType.RESPONSE) {
             unansweredCount--;
-            long requestId = frame.readVarLong();
-            if (requestId != BACKLOG_PROBE_REQUEST_ID) {
-                listener.onResponse(this, requestId, frame);
-            } else if (endBacklogProbe()) {
-                listener.onBacklogCleared();
-            }
+            listener.onResponse(this, frame);
         } else if (ready && type == FrameType.OWNER_CHANGED) {
             listener.updateOwner(PartitionOwner.read(frame));
         } else if (ready && type == FrameType.LAYOUT_CHANGED) {

@@ -22,10 +22,7 @@ public interface ConnectionListener {
     /** {@code connection} has buffered output. */
     void requestFlush(Connection connection);
 
-    void onResponse(Connection connection, long requestId, ByteReader response);
-
-    /** A connection that held requests back accepts them again. */
-    void onBacklogCleared();
+    void onResponse(Connection connection, ByteReader response);
 
     void updateOwner(PartitionOwner owner);
 

@@ -257,13 +257,8 @@ public final class ConnectionPool implements ConnectionListener {
     }
 
     @Override
-    public void onResponse(Connection connection, long requestId, ByteReader response) {
-        dispatcher.onResponse(connection, requestId, response);
-    }
-
-    @Override
-    public void onBacklogCleared() {
-        dispatcher.dispatchWaitingRequests();
+    public void onResponse(Connection connection, ByteReader response) {
+        dispatcher.onResponse(connection, response);
     }
 
     @Override

@@ -24,6 +24,7 @@ public final class Dispatcher {
     private static final long MIN_MARGIN_NANOS = 3 * MILLISECOND;
     private static final long MAX_MARGIN_NANOS = 100 * MILLISECOND;
     private static final long ROUTER_HEDGE_DELAY_NANOS = 500 * MILLISECOND;
+    private static final long PERMIT_POLL_NANOS = 2 * MILLISECOND;
     private static final Backoff RETRY_BACKOFF = new Backoff(2, 100);
     private static final Backoff OVERLOAD_BACKOFF = new Backoff(20, 500);
     private static final Backoff HEDGE_BACKOFF = new Backoff(8, 200);
@@ -75,12 +76,16 @@ public final class Dispatcher {
         if (request.kind == Request.Kind.READ) {
             hedgeBudget.recordRequest();
         }
+        if (timeoutNanos <= ConcurrencyLimit.MAX_TIMEOUT_NANOS
+                && (request.kind == Request.Kind.WRITE || canTryAnotherReplica(request))) {
+            request.permit = pool.getRoute(request.partition).getLimit(request).new Permit(nowNanos, timeoutNanos);
+        }
         table.add(request);
         dispatch(request, nowNanos);
     }
 
-    void onResponse(Connection connection, long requestId, ByteReader response) {
-        Request<?> request = table.find(requestId);
+    void onResponse(Connection connection, ByteReader response) {
+        Request<?> request = table.find(response.readVarLong());
         int index = request == null ? Request.NONE : request.findPendingIndex(connection);
         if (request == null || index == Request.NONE) {
             return;
@@ -180,7 +185,7 @@ public final class Dispatcher {
                             ErrorCode.NO_QUORUM,
                             "accepted data loss has taken the schema version with which the request was encoded"));
         } else if (nowNanos >= request.deadlineNanos) {
-            request.abandonAttempts();
+
             failRequest(request, describeTimeout(request));
         } else if (nowNanos >= request.nodeDeadlineNanos || request.kind == Request.Kind.DISCOVERY) {
             schedule(request, request.deadlineNanos);
@@ -188,6 +193,8 @@ public final class Dispatcher {
             dispatchOperatorRequest(request, nowNanos);
         } else if (request.kind == Request.Kind.UNROUTED) {
             dispatchUnrouted(request, nowNanos);
+        } else if (request.permit != null && !request.permit.tryAcquire(nowNanos)) {
+            waitForPermit(request, request.permit.getWaitEndNanos(), nowNanos);
         } else {
             PartitionRoute route = pool.getRoute(request.partition);
             request.setCandidates(route.getConnections());
@@ -198,6 +205,19 @@ public final class Dispatcher {
             } else {
                 dispatchRead(request, route, nowNanos);
             }
+        }
+    }
+
+    private void waitForPermit(Request<?> request, long waitEndNanos, long nowNanos) {
+        if (nowNanos < waitEndNanos) {
+            schedule(request, Math.min(waitEndNanos, nowNanos + PERMIT_POLL_NANOS));
+        } else {
+            failRequest(
+                    request,
+                    new VelocityException(
+                            ErrorCode.OVERLOADED,
+                            "the request was not sent, because earlier ones to partition " + request.partition
+                                    + " have timed out"));
         }
     }
 
@@ -345,12 +365,19 @@ public final class Dispatcher {
         if (canTryAnotherReplica(request) && index < ClusterLayout.ZONE_COUNT) {
             pool.getRoute(request.partition).recordReadAnswer(request.readClass, request.firstCandidateIndex, index);
         }
+        if (request.permit != null) {
+            request.permit.releaseAfterAnswer(System.nanoTime());
+        }
         table.remove(request);
         inFlight.release();
         request.completeWithAnswer(result);
     }
 
     private void failRequest(Request<?> request, VelocityException cause) {
+        if (request.permit != null) {
+            long nowNanos = System.nanoTime();
+            request.permit.releaseAfterFailure(nowNanos >= request.nodeDeadlineNanos, nowNanos);
+        }
         table.remove(request);
         inFlight.release();
         request.completeWithError(request.getFinalError(cause));

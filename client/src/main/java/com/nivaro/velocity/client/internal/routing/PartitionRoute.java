@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
@@ -30,12 +31,16 @@ public final class PartitionRoute {
     /** By read class and replica: when to probe a lagging replica next. */
     private final long[] probeNanos = new long[READ_CLASS_COUNT * REPLICA_COUNT];
 
+    /** By read class, then for appends and for other writes: requests that wait for one thing do not limit the others. */
+    private final ConcurrencyLimit[] limits = new ConcurrencyLimit[READ_CLASS_COUNT + 2];
+
     private int ownerIndex = Request.NONE;
     private long ownerEpoch = -1;
 
     PartitionRoute(int localIndex) {
         this.localIndex = localIndex;
         Arrays.fill(probeNanos, NOT_LAGGING);
+        Arrays.setAll(limits, index -> new ConcurrencyLimit(System.nanoTime()));
     }
 
     /** Groups reads by what they wait for: a replica that is too slow for one class can still serve another. */
@@ -52,6 +57,13 @@ public final class PartitionRoute {
             return TimeUnit.MILLISECONDS.toNanos(25);
         }
         return TimeUnit.MILLISECONDS.toNanos(isSecondary && (readClass & MIN_POSITION) != 0 ? 10 : 8);
+    }
+
+    ConcurrencyLimit getLimit(Request<?> request) {
+        return limits[
+                request.kind == Request.Kind.READ
+                        ? request.readClass
+                        : READ_CLASS_COUNT + (request.type == FrameType.APPEND ? 0 : 1)];
     }
 
     /** Returns an array that never changes, so that requests can keep it. */

@@ -69,6 +69,9 @@ public final class Request<T> extends ClientFuture<T> {
     /** When nodes should give up: early enough for their refusal to arrive before {@code deadlineNanos}. */
     long nodeDeadlineNanos;
 
+    /** Null unless the timeout is short. */
+    ConcurrencyLimit.@Nullable Permit permit;
+
     Connection[] candidates = NO_CANDIDATES;
 
     /** Bit i is set while {@code candidates[i]} has an unanswered attempt. */
@@ -144,15 +147,6 @@ public final class Request<T> extends ClientFuture<T> {
         possiblyLogged |= Integer.bitCount(newPendingMask) < Integer.bitCount(pendingMask);
         pendingMask = newPendingMask;
         candidates = newCandidates;
-    }
-
-    /** Tells the connections with a pending attempt that the timeout has passed. */
-    void abandonAttempts() {
-        for (int index = 0; index < candidates.length; index++) {
-            if (isPendingAt(index)) {
-                candidates[index].probeBacklog();
-            }
-        }
     }
 
     boolean isPendingAt(int candidateIndex) {
