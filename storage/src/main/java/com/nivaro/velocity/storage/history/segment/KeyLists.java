@@ -13,7 +13,6 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The linked lists of each primary key's events in the segments of one dictionary. Confined to the writing thread. */
 final class KeyLists {
@@ -39,8 +38,10 @@ final class KeyLists {
             context.blocks().visitBlocks(segment.file(), firstPage, pacer, block -> {
                 for (GroupDecoder group : GroupDecoder.openGroups(block.openContent(), StoreContext.NO_TEXTS)) {
                     for (int row = 0; group.hasFirstVersions() && row < group.getRowCount(); row++) {
-                        heads[dictionary.requireOrdinal(group.getKeyOrdinal(row))] =
-                                segment.firstBlockNumber() + block.pageIndex();
+                        long ordinal = group.getKeyOrdinal(row);
+                        if (ordinal != Dictionary.NO_ORDINAL) {
+                            heads[dictionary.requireOrdinal(ordinal)] = segment.firstBlockNumber() + block.pageIndex();
+                        }
                     }
                 }
                 return true;
@@ -52,23 +53,31 @@ final class KeyLists {
     /** Visits the first versions of a key's events, newest first, and returns whether the visitor asks for more. */
     boolean listEvents(SegmentState state, byte[] primaryKey, RecordVisitor visitor) throws IOException {
         KeyEntry entry = findKey(primaryKey);
+        // Inline keys have no links, so every block that may have one is read.
+        boolean isInline = entry.ordinal() == Dictionary.NO_ORDINAL;
+        long blockNumber = isInline ? Integer.MAX_VALUE - 1 : entry.newestBlock();
+        int minBlockNumber = isInline ? dictionary.fullBlockNumber() : 0;
         RecordReader records = new RecordReader(context, state);
-        long blockNumber = entry.newestBlock();
         try (TextSource texts = context.dictionaries().openTexts(dictionary)) {
-            for (Segment segment = findSegment(blockNumber); segment != null; segment = findSegment(blockNumber)) {
+            while (blockNumber >= minBlockNumber) {
+                Map.Entry<Integer, Segment> floor = segmentsByBlockNumber.floorEntry((int) blockNumber);
+                if (floor == null) {
+                    break;
+                }
+                Segment segment = floor.getValue();
                 int pageIndex =
                         Math.min((int) blockNumber, segment.getEndBlockNumber() - 1) - segment.firstBlockNumber();
                 Block block = context.blocks().readBlock(segment.file(), pageIndex);
                 long address = BlockAddress.create(segment.id(), block.pageIndex());
-                // A link into a dropped segment leads to a block without the key, from which the search continues
-                // backwards.
+                // A link into a dropped segment leads to a block without the key, and the search continues backwards.
                 long distance = 1;
                 try {
                     for (GroupDecoder group :
                             GroupDecoder.openGroups(block.openContent(), texts).reversed()) {
                         for (int row = group.getRowCount() - 1; group.hasFirstVersions() && row >= 0; row--) {
-                            if (group.getKeyOrdinal(row) == entry.ordinal()) {
-                                distance = group.getLinkDistance(row);
+                            if (group.getKeyOrdinal(row) == entry.ordinal()
+                                    && (!isInline || group.hasPrimaryKey(row, primaryKey))) {
+                                distance = isInline ? 1 : group.getLinkDistance(row);
                                 if (!records.visitRow(address, group, row, false, visitor)) {
                                     return false;
                                 }
@@ -84,13 +93,6 @@ final class KeyLists {
             }
         }
         return true;
-    }
-
-    /** Returns the last live segment that starts at or before {@code blockNumber}, or null. */
-    private @Nullable Segment findSegment(long blockNumber) {
-        Map.Entry<Integer, Segment> floor =
-                blockNumber < 0 ? null : segmentsByBlockNumber.floorEntry((int) blockNumber);
-        return floor == null ? null : floor.getValue();
     }
 
     private KeyEntry findKey(byte[] primaryKey) throws IOException {

@@ -4,8 +4,8 @@ package com.nivaro.velocity.storage.history.segment;
  * The bounds of one partition's {@link SegmentStore}.
  *
  * @param maxSegmentPages the number of 4 KiB pages at which a segment is sealed
- * @param maxDictionaryBytes the memory of the dictionaries that are written, about 40 bytes for each card. Above it, the
- *     largest one is retired and starts again.
+ * @param maxDictionaryBytes the memory of the dictionaries that are written, about 40 bytes for each card. Above it, new
+ *     texts are stored inline, and the next segment starts a new dictionary.
  * @param maxOpenFiles the number of files that stay open for lookups
  */
 public record SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int maxOpenFiles) {

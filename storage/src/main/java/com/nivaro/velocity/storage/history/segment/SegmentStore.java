@@ -169,7 +169,8 @@ public final class SegmentStore implements Closeable {
 
     /**
      * Visits the first versions of the events of a {@code text} primary key in the prepared state, newest first. Only the
-     * writing thread may call it. It takes a read for each block, and reads each dictionary that is not in memory.
+     * writing thread may call it. It takes a read for each block, and reads each dictionary that is not in
+     * memory and the blocks that were written after a dictionary without the key became full.
      */
     public void listKeyEvents(int streamId, byte[] primaryKey, RecordVisitor visitor) throws IOException {
         for (DictionaryState dictionary : prepared.dictionaries().reversed()) {

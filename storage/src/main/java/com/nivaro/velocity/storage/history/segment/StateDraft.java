@@ -51,28 +51,25 @@ final class StateDraft implements Closeable {
         return endOffsets.getOrDefault(streamId, 0L);
     }
 
-    /** Returns the segment for the next rows, after ending the files that have reached their bounds. */
+    /** Returns the segment for the next rows, after applying the bounds of segments and dictionaries. */
     Segment openSegment(SegmentKind kind, int streamId, long logTime) throws IOException {
-        if (kind == SegmentKind.EVENTS) {
-            for (long id = context.dictionaries().findExcessiveId();
-                    id >= 0;
-                    id = context.dictionaries().findExcessiveId()) {
-                retireDictionary(id);
+        Segment segment = findLastSegment(kind, streamId);
+        if (segment == null || segment.isSealed()) {
+            segment = addSegment(kind, streamId, logTime);
+        } else if (getWriter(segment).getPageIndex() >= context.options().maxSegmentPages()) {
+            sealSegment(segment);
+            segment = addSegment(kind, streamId, logTime);
+        }
+        if (kind == SegmentKind.EVENTS && !getDictionary(segment.dictionaryId()).isFull()) {
+            Dictionary dictionary = loadDictionary(segment.dictionaryId());
+            if (dictionary.hasMaximumSize() || context.dictionaries().exceedsBound()) {
+                dictionary.markFull();
+                putDictionary(getDictionary(segment.dictionaryId())
+                        .withFullBlockNumber(
+                                segment.firstBlockNumber() + getWriter(segment).getPageIndex()));
             }
         }
-        Segment last = findLastSegment(kind, streamId);
-        if (last != null
-                && kind == SegmentKind.EVENTS
-                && !isRetired(last)
-                && loadDictionary(last.dictionaryId()).isFull()) {
-            retireDictionary(last.dictionaryId());
-        } else if (last != null && !last.isSealed()) {
-            if (getWriter(last).getPageIndex() < context.options().maxSegmentPages()) {
-                return last;
-            }
-            sealSegment(last);
-        }
-        return addSegment(kind, streamId, logTime);
+        return segment;
     }
 
     /** Replaces a segment whose rows have been added through {@link #getWriter}. */
@@ -178,7 +175,7 @@ final class StateDraft implements Closeable {
         if (kind == SegmentKind.EVENTS) {
             Segment last = findLastSegment(kind, streamId);
             if (last != null
-                    && getDictionary(last.dictionaryId()).phase() == DictionaryState.Phase.OPEN
+                    && getDictionary(last.dictionaryId()).canContinue()
                     && last.getEndBlockNumber() < MAX_BLOCK_NUMBER) {
                 dictionaryId = last.dictionaryId();
                 firstBlockNumber = last.getEndBlockNumber();
@@ -200,6 +197,11 @@ final class StateDraft implements Closeable {
             if (state.streamId() == streamId && !state.isRetired()) {
                 retireDictionary(state.getId());
             }
+        }
+        for (long id = context.dictionaries().findIdToEvict();
+                id >= 0;
+                id = context.dictionaries().findIdToEvict()) {
+            retireDictionary(id);
         }
         putDictionary(DictionaryState.createEmpty(
                 streamId, nextFileId, context.saltSource().nextLong()));
@@ -234,10 +236,6 @@ final class StateDraft implements Closeable {
             }
         }
         return null;
-    }
-
-    private boolean isRetired(Segment segment) {
-        return getDictionary(segment.dictionaryId()).isRetired();
     }
 
     private DictionaryState getDictionary(long id) {

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentStoreTest {
     private final TestEvents events = new TestEvents();
@@ -223,7 +224,7 @@ class SegmentStoreTest {
     @Test
     void boundsItsMemoryWhenNoCardIsSeenTwice() throws IOException {
         fixture.close();
-        fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT.withMaxDictionaryBytes(1 << 20));
+        fixture = new SegmentFixture(directory, new SegmentOptions(150, 1 << 20, 8));
         long startBytes = NativeMemory.getAllocatedBytes();
         for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
             fixture.appendRecords(events.createEvents(5000, checkpoint * 5000L, 5000, 1));
@@ -239,6 +240,41 @@ class SegmentStoreTest {
         assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(6000))).hasSize(1);
         fixture.close();
         assertThat(NativeMemory.getAllocatedBytes()).isLessThanOrEqualTo(startBytes);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 500_000})
+    void storesKeysInlineInsteadOfAddingFilesWhenTheDictionaryIsFull(long maxBytes) throws IOException {
+        fixture.close();
+        fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT.withMaxDictionaryBytes(maxBytes));
+        for (int checkpoint = 0; checkpoint < 4; checkpoint++) {
+            fixture.reopenStore();
+            fixture.appendRecords(events.createEvents(15_000, 0, 15_000, 1));
+        }
+
+        assertThat(listSegments()).hasSize(1);
+        assertThat(fixture.store.getState().dictionaries())
+                .singleElement()
+                .matches(dictionary -> dictionary.entryCount() < 14_000);
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(5))).hasSize(4);
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(14_500))).hasSize(4);
+        fixture.assertValues(100);
+    }
+
+    @Test
+    void takesTheMemoryOfAnIdleStreamForANewDictionary() throws IOException {
+        fixture.close();
+        fixture = new SegmentFixture(directory, SegmentOptions.DEFAULT.withMaxDictionaryBytes(2 << 20));
+        fixture.appendRecords(events.createEvents(40_000, 0, 40_000, 1));
+        byte[] otherStreamKey = events.createEvent(1, 0, 1).key();
+        otherStreamKey[0] = 16;
+        fixture.appendRecords(List.of(events.createEvent(otherStreamKey, 0, 1)));
+
+        assertThat(fixture.store.getState().dictionaries())
+                .satisfiesExactly(
+                        idle -> assertThat(idle.isRetired()).isTrue(),
+                        added -> assertThat(added.canContinue()).isTrue());
+        fixture.assertValues(100);
     }
 
     @ParameterizedTest(name = "{0} values, a bound of {1} bytes")

@@ -24,6 +24,7 @@ public final class Dictionary {
     private final Map<Integer, RepetitionEstimator> estimatorsByColumn = new HashMap<>();
     private long[] hashes = {};
     private long valueBytes;
+    private boolean isFull;
 
     Dictionary(EntryArena arena, long hashSeed, long valueBytes, long maxValueBytes) {
         this.arena = arena;
@@ -32,12 +33,18 @@ public final class Dictionary {
         table = new EntryTable(arena, hashSeed);
     }
 
-    /** Finds or adds each primary key in {@code references} to the padded {@code data}, and stores their handles and ordinals. */
+    /** Finds or adds each primary key in {@code references} to the padded {@code data}, and stores their handles and ordinals. A new key of a full dictionary gets 0 and {@link #NO_ORDINAL}. */
     public void addKeys(byte[] data, long[] references, int count, int[] handles, int[] ordinals) {
         computeHashes(data, references, count);
         for (int start = 0; start < count; start += EntryTable.BATCH_SIZE) {
             findEntries(
-                    data, references, start, Math.min(count, start + EntryTable.BATCH_SIZE), handles, ordinals, true);
+                    data,
+                    references,
+                    start,
+                    Math.min(count, start + EntryTable.BATCH_SIZE),
+                    handles,
+                    ordinals,
+                    !isFull);
         }
     }
 
@@ -60,7 +67,7 @@ public final class Dictionary {
                     end,
                     handles,
                     ordinals,
-                    isRepeating && valueBytes < maxValueBytes && !arena.isFull());
+                    isRepeating && valueBytes < maxValueBytes && !isFull && !arena.isFull());
             int addedCount = arena.getEntryCount() - oldCount;
             estimator.addFoundCount(foundCount - addedCount);
             valueBytes += arena.getUsedBytes() - oldBytes + (long) addedCount * INDEX_BYTES_PER_ENTRY;
@@ -76,19 +83,23 @@ public final class Dictionary {
     }
 
     public int getNewestBlock(int handle) {
-        return arena.getNewestBlock(handle);
+        return handle == 0 ? NO_BLOCK : arena.getNewestBlock(handle);
     }
 
     public void setNewestBlock(int handle, int blockNumber) {
-        arena.setNewestBlock(handle, blockNumber);
+        if (handle != 0) {
+            arena.setNewestBlock(handle, blockNumber);
+        }
     }
 
-    public int getEntryCount() {
-        return arena.getEntryCount();
-    }
-
-    public boolean isFull() {
+    /** Returns whether the handles are nearly used up. */
+    public boolean hasMaximumSize() {
         return arena.isFull();
+    }
+
+    /** Adds no text any more. */
+    public void markFull() {
+        isFull = true;
     }
 
     public long getAllocatedBytes() {
@@ -117,7 +128,9 @@ public final class Dictionary {
     /** Returns the number of texts that have an entry afterwards. */
     private int findEntries(
             byte[] data, long[] references, int start, int end, int[] handles, int[] ordinals, boolean shouldAdd) {
-        table.ensureCapacity(arena.getEntryCount() + end - start);
+        if (shouldAdd) {
+            table.ensureCapacity(arena.getEntryCount() + end - start);
+        }
         table.prefetchEntries(hashes, handles, start, end);
         int foundCount = 0;
         for (int index = start; index < end; index++) {

@@ -15,6 +15,7 @@ import java.util.List;
  * @param texts the texts by ordinal
  * @param heads a snapshot of each entry's newest block
  * @param headsBlockNumber the first block whose rows may be missing from that snapshot
+ * @param fullBlockNumber the block from which new texts are stored inline, or {@link #NOT_FULL}
  */
 public record DictionaryState(
         int streamId,
@@ -24,7 +25,8 @@ public record DictionaryState(
         BlockFile texts,
         List<Landmark> landmarks,
         BlockFile heads,
-        int headsBlockNumber) {
+        int headsBlockNumber,
+        int fullBlockNumber) {
     /** The order of the constants is stored. */
     public enum Phase {
         OPEN,
@@ -34,6 +36,7 @@ public record DictionaryState(
         RETIRED
     }
 
+    private static final int NOT_FULL = Integer.MAX_VALUE;
     private static final String TEXTS_PREFIX = "dictionary";
     private static final String HEADS_PREFIX = "heads";
 
@@ -49,7 +52,8 @@ public record DictionaryState(
                 BlockFile.createEmpty(TEXTS_PREFIX, id, salt),
                 List.of(),
                 createHeadsFile(id, salt),
-                0);
+                0,
+                NOT_FULL);
     }
 
     public static BlockFile createHeadsFile(long id, long salt) {
@@ -65,6 +69,7 @@ public record DictionaryState(
                 BlockFile.read(TEXTS_PREFIX, reader),
                 reader.readList(Landmark::read),
                 BlockFile.read(HEADS_PREFIX, reader),
+                reader.readVarInt(),
                 reader.readVarInt());
         if (state.entryCount > MAX_ENTRY_COUNT) {
             throw new MalformedDataException("a dictionary has entryCount=" + state.entryCount);
@@ -78,11 +83,20 @@ public record DictionaryState(
                 .writeVarLong(entryCount)
                 .writeVarLong(valueBytes));
         heads.write(writer.writeList(landmarks, Landmark::write));
-        writer.writeVarLong(headsBlockNumber);
+        writer.writeVarLong(headsBlockNumber).writeVarLong(fullBlockNumber);
     }
 
     public boolean isRetired() {
         return phase == Phase.RETIRED;
+    }
+
+    public boolean isFull() {
+        return fullBlockNumber != NOT_FULL;
+    }
+
+    /** Returns whether a new segment may use the dictionary. */
+    public boolean canContinue() {
+        return phase == Phase.OPEN && !isFull();
     }
 
     public long getId() {
@@ -99,12 +113,18 @@ public record DictionaryState(
     }
 
     public DictionaryState withHeads(BlockFile newHeads, int newBlockNumber) {
-        return new DictionaryState(streamId, phase, entryCount, valueBytes, texts, landmarks, newHeads, newBlockNumber);
+        return new DictionaryState(
+                streamId, phase, entryCount, valueBytes, texts, landmarks, newHeads, newBlockNumber, fullBlockNumber);
     }
 
     public DictionaryState withPhase(Phase newPhase) {
         return new DictionaryState(
-                streamId, newPhase, entryCount, valueBytes, texts, landmarks, heads, headsBlockNumber);
+                streamId, newPhase, entryCount, valueBytes, texts, landmarks, heads, headsBlockNumber, fullBlockNumber);
+    }
+
+    public DictionaryState withFullBlockNumber(int blockNumber) {
+        return new DictionaryState(
+                streamId, phase, entryCount, valueBytes, texts, landmarks, heads, headsBlockNumber, blockNumber);
     }
 
     DictionaryState withTexts(BlockFile newTexts, List<Landmark> newLandmarks, int newEntryCount, long newValueBytes) {
@@ -116,6 +136,7 @@ public record DictionaryState(
                 newTexts,
                 List.copyOf(newLandmarks),
                 heads,
-                headsBlockNumber);
+                headsBlockNumber,
+                fullBlockNumber);
     }
 }

@@ -3,7 +3,6 @@ package com.nivaro.velocity.storage.history.segment.dictionary;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.Pacer;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -24,6 +23,9 @@ public final class ResidentDictionaries implements AutoCloseable {
     }
 
     private record ScannedTexts(long dictionaryId, long salt, EntryArena arena) {}
+
+    /** Under a tiny bound, streams would otherwise evict each other in every checkpoint, and each time seal a segment. */
+    private static final int MIN_EVICTED_BYTES = 1 << 20;
 
     private final DictionaryFiles files;
     private final long maxBytes;
@@ -55,19 +57,27 @@ public final class ResidentDictionaries implements AutoCloseable {
             throw failure;
         }
         Dictionary dictionary = new Dictionary(arena, hashSeed, state.valueBytes(), maxBytes / 2);
+        if (state.isFull()) {
+            dictionary.markFull();
+        }
         dictionariesById.put(state.getId(), dictionary);
         return dictionary;
     }
 
-    /** Returns the id of the largest dictionary if all together exceed their bound, or else -1. */
-    public long findExcessiveId() {
-        if (getWrittenBytes() <= maxBytes) {
+    public boolean exceedsBound() {
+        return getWrittenBytes() > maxBytes;
+    }
+
+    /** Returns the id of a dictionary to retire so that a new one has half of the memory, or -1. */
+    public long findIdToEvict() {
+        if (getWrittenBytes() <= maxBytes / 2) {
             return -1;
         }
-        return Collections.max(
-                        dictionariesById.entrySet(),
-                        Comparator.comparingLong(entry -> entry.getValue().getAllocatedBytes()))
-                .getKey();
+        return dictionariesById.entrySet().stream()
+                .filter(entry -> entry.getValue().getAllocatedBytes() > MIN_EVICTED_BYTES)
+                .max(Comparator.comparingLong(entry -> entry.getValue().getAllocatedBytes()))
+                .map(Map.Entry::getKey)
+                .orElse(-1L);
     }
 
     /** The result is approximate unless the writing thread calls. */

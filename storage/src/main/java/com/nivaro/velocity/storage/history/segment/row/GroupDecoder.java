@@ -5,6 +5,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.history.segment.column.ColumnReader;
 import com.nivaro.velocity.storage.history.segment.column.RowGroup;
+import com.nivaro.velocity.storage.history.segment.dictionary.Dictionary;
 import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -76,8 +77,15 @@ public final class GroupDecoder {
         return offsets.getNumber(row);
     }
 
+    /** Returns {@link Dictionary#NO_ORDINAL} if the primary key is stored inline. */
     public long getKeyOrdinal(int row) {
-        return primaryKeys.ordinals.getNumber(row);
+        return primaryKeys.ordinals.hasValue(row) ? primaryKeys.ordinals.getNumber(row) : Dictionary.NO_ORDINAL;
+    }
+
+    public boolean hasPrimaryKey(int row, byte[] primaryKey) throws IOException {
+        ByteWriter text = new ByteWriter();
+        primaryKeys.copyText(row, dictionary, text);
+        return Arrays.equals(text.getArray(), 0, text.getSize(), primaryKey, 0, primaryKey.length);
     }
 
     /** Returns how many blocks earlier the key's newest event was when this group was written, or -1 if it had none. */

@@ -15,7 +15,7 @@ final class TextEncoder {
     enum Usage {
         /** None, so that a key is found without the dictionary. */
         ID,
-        /** All, because their entries start the lists of their events. */
+        /** All that fit, because their entries start the lists of their events. */
         PRIMARY_KEY,
         /** Those that repeat and are longer than an ordinal. */
         VALUE
@@ -66,11 +66,11 @@ final class TextEncoder {
             ordinals = new int[capacity];
             digitCounts = new byte[capacity];
         }
+        findNumberSuffixes(data);
         if (dictionary != null && usage == Usage.PRIMARY_KEY) {
             encodeKeys(data, dictionary);
             return;
         }
-        findNumberSuffixes(data);
         if (dictionary != null && usage == Usage.VALUE) {
             encodeValues(data, dictionary);
             return;
@@ -82,9 +82,8 @@ final class TextEncoder {
 
     private void encodeKeys(byte[] data, Dictionary dictionary) {
         dictionary.addKeys(data, texts.getValues(), texts.getCount(), handles, ordinals);
-        ValueList column = getPart(TextPart.ORDINAL);
         for (int index = 0; index < texts.getCount(); index++) {
-            column.addValue(texts.getRow(index), ordinals[index]);
+            encodeText(data, index, ordinals[index]);
         }
     }
 
@@ -103,11 +102,15 @@ final class TextEncoder {
             int ordinal = candidate < candidateCount && references[candidate] == texts.getValue(index)
                     ? ordinals[candidate++]
                     : Dictionary.NO_ORDINAL;
-            if (ordinal == Dictionary.NO_ORDINAL) {
-                encodeInline(data, index);
-            } else {
-                getPart(TextPart.ORDINAL).addValue(texts.getRow(index), ordinal);
-            }
+            encodeText(data, index, ordinal);
+        }
+    }
+
+    private void encodeText(byte[] data, int index, int ordinal) {
+        if (ordinal == Dictionary.NO_ORDINAL) {
+            encodeInline(data, index);
+        } else {
+            getPart(TextPart.ORDINAL).addValue(texts.getRow(index), ordinal);
         }
     }
 
