@@ -18,7 +18,7 @@ final class SliceWriter implements Closeable {
 
     private static final double LOAD_FACTOR = 0.97;
     /** The fingerprints of a larger run get fewer planes, because they take most of the memory. */
-    private static final long MAX_SMALL_RUN_ENTRY_COUNT = 1 << 24;
+    private static final long MAX_SMALL_RUN_ENTRY_COUNT = 1 << 27;
 
     private static final int LARGE_RUN_PLANE_COUNT = 12;
 
