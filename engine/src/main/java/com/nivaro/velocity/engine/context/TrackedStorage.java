@@ -52,6 +52,11 @@ public final class TrackedStorage implements PartitionStorage {
     }
 
     @Override
+    public void readRecordsDeferred(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
+        storage.readRecordsDeferred(keys, trackWork(callback));
+    }
+
+    @Override
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
         storage.scanRecords(scan, trackWork(callback));
     }

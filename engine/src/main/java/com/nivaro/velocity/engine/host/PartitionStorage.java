@@ -21,6 +21,11 @@ public interface PartitionStorage {
     /** Reads checkpointed records. The result has the value of each key, or null, in the order of {@code keys}. It is null after a failure. */
     void readRecords(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback);
 
+    /** As {@link #readRecords}, but may wait a few milliseconds to share the cost of its reads with other calls. */
+    default void readRecordsDeferred(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
+        readRecords(keys, callback);
+    }
+
     /** Runs {@code scan} over the checkpointed records, off the shard's thread, and reports whether it succeeded. */
     void scanRecords(RecordScan scan, Consumer<Boolean> callback);
 

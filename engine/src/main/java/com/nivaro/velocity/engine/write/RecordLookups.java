@@ -57,7 +57,11 @@ final class RecordLookups {
         }
         runningBatchCount++;
         lastStartNanos = nowNanos;
-        readRecords(queuedWrites, () -> runningBatchCount--);
+        List<PendingWrite> batch = queuedWrites;
+        storage.readRecords(startBatch(batch), values -> {
+            completeBatch(batch, values);
+            runningBatchCount--;
+        });
         queuedWrites = new ArrayList<>();
         return Instants.NO_DEADLINE;
     }
@@ -122,7 +126,8 @@ final class RecordLookups {
             completed.add(write);
         } else if (write.expectsRecord) {
             // Read apart from the others, so that no authorization waits for a months-old charge.
-            readRecords(List.of(write), () -> {});
+            List<PendingWrite> batch = List.of(write);
+            storage.readRecordsDeferred(startBatch(batch), values -> completeBatch(batch, values));
         } else {
             queuedWrites.add(write);
         }
@@ -144,7 +149,8 @@ final class RecordLookups {
         return true;
     }
 
-    private void readRecords(List<PendingWrite> batch, Runnable callback) {
+    /** Returns the keys to read. */
+    private List<byte[]> startBatch(List<PendingWrite> batch) {
         List<byte[]> keys = new ArrayList<>();
         for (PendingWrite write : batch) {
             runningWrites.add(write);
@@ -154,10 +160,7 @@ final class RecordLookups {
                 }
             }
         }
-        storage.readRecords(keys, values -> {
-            completeBatch(batch, values);
-            callback.run();
-        });
+        return keys;
     }
 
     private void completeBatch(List<PendingWrite> batch, @Nullable List<byte @Nullable []> values) {

@@ -8,6 +8,8 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
+import com.nivaro.velocity.storage.file.BatchReads;
+import com.nivaro.velocity.storage.file.DeferredReads;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -102,6 +104,29 @@ public final class ReplicaStorage implements PartitionStorage {
                 threads.lookupPool,
                 part -> tryCompute(Work.LOOKUP, () -> stored.store().readRecords(part)),
                 values -> shardExecutor.execute(() -> callback.accept(values)));
+    }
+
+    @Override
+    public void readRecordsDeferred(List<byte[]> keys, Consumer<@Nullable List<byte @Nullable []>> callback) {
+        if (keys.size() > LookupBatcher.MAX_KEY_COUNT
+                || !BatchReads.isAvailable()
+                || failuresByWork.containsKey(Work.LOOKUP)) {
+            // Only this path reports a failure, and its end.
+            readRecords(keys, callback);
+            return;
+        }
+        threads.lookupBatcher.addQuery(new DeferredReads.Query() {
+            @Override
+            public void runQuery() throws IOException {
+                List<byte @Nullable []> values = stored.store().readRecords(keys);
+                shardExecutor.execute(() -> callback.accept(values));
+            }
+
+            @Override
+            public void runFallback() {
+                readRecords(keys, callback);
+            }
+        });
     }
 
     @Override

@@ -21,6 +21,7 @@ public final class StorageThreads implements AutoCloseable {
     private static final int SEND_THREAD_COUNT = FETCH_THREAD_COUNT + CheckpointTransfers.MAX_PACED_FETCH_COUNT;
 
     final ExecutorService lookupPool;
+    final LookupBatcher lookupBatcher = new LookupBatcher(this::isClosing);
     final ExecutorService checkpointPool;
     final ExecutorService fetchPool;
     /** Loads fetched checkpoints into memory, while the next ones are fetched. */
@@ -38,8 +39,9 @@ public final class StorageThreads implements AutoCloseable {
         int queueCapacity = partitionCount + 1;
         lookupPool = NodeThreads.createPool(
                 NodeThreads.createFactory("lookup"),
-                LOOKUP_THREADS_PER_SHARD * shardCount,
+                LOOKUP_THREADS_PER_SHARD * shardCount + 1,
                 queueCapacity * 2 * RecordReads.MAX_TASK_COUNT * EngineOptions.DEFAULTS.maxPendingRequests());
+        lookupPool.execute(lookupBatcher);
         checkpointPool = NodeThreads.createPool(
                 NodeThreads.createLowPriorityFactory("checkpoint"), CHECKPOINT_THREAD_COUNT, queueCapacity);
         fetchPool = NodeThreads.createPool(

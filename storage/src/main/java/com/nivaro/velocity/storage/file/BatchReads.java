@@ -32,9 +32,14 @@ public final class BatchReads {
 
     private BatchReads() {}
 
+    /** Returns false once {@code io_uring} has failed. */
+    public static boolean isAvailable() {
+        return !IS_UNAVAILABLE.get();
+    }
+
     /** Returns whether every request got its block. */
     public static boolean tryReadBlocks(List<? extends Request> requests) throws IOException {
-        if (IS_UNAVAILABLE.get()) {
+        if (IS_UNAVAILABLE.get() || DeferredReads.isActive()) {
             return false;
         }
         for (int start = 0; start < requests.size(); start += IoRing.ENTRY_COUNT) {

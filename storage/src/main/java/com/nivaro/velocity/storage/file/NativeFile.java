@@ -15,7 +15,7 @@ import java.util.Map;
 
 /**
  * A file for {@link BatchReads}, which needs the descriptor that a {@code FileChannel} hides. It is opened with {@code
- * O_DIRECT} on first use. Thread-safe, but must not be closed during a read.
+ * O_DIRECT} on first use. Thread-safe. A read needs the file to be open or retained.
  */
 public final class NativeFile implements AutoCloseable {
     static final int NO_DESCRIPTOR = -1;
@@ -31,6 +31,8 @@ public final class NativeFile implements AutoCloseable {
 
     private final Path path;
     private boolean canOpen;
+    private boolean isClosed;
+    private int retainedCount;
     private int descriptor = NO_DESCRIPTOR;
 
     public NativeFile(Path path) {
@@ -58,13 +60,31 @@ public final class NativeFile implements AutoCloseable {
         return descriptor;
     }
 
+    /** Keeps the descriptor valid until {@link #releaseReference}, or returns false if there is none. */
+    synchronized boolean tryRetain() {
+        boolean isRetained = !isClosed && getDescriptor() != NO_DESCRIPTOR;
+        retainedCount += isRetained ? 1 : 0;
+        return isRetained;
+    }
+
+    synchronized void releaseReference() {
+        retainedCount--;
+        closeIfUnused();
+    }
+
     @Override
     public synchronized void close() {
         canOpen = false;
+        isClosed = true;
+        closeIfUnused();
+    }
+
+    private void closeIfUnused() {
+        if (!isClosed || retainedCount > 0 || descriptor == NO_DESCRIPTOR) {
+            return;
+        }
         try {
-            if (descriptor != NO_DESCRIPTOR) {
-                CLOSE.invokeExact(descriptor);
-            }
+            CLOSE.invokeExact(descriptor);
         } catch (Throwable cause) {
             throw new IllegalStateException("cannot call close for " + path, cause);
         }

@@ -89,16 +89,21 @@ public final class HistoryStore implements AutoCloseable {
 
     /** Returns the value of each key, or null where it is absent. */
     public List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
-        resources.lookupCount.add(keys.size());
+
         while (true) {
             long startCount = relocationCount.get();
             List<byte @Nullable []> values = new ArrayList<>(keys.size());
+            long readCount = 0;
             try (IndexLookup lookup = index.openLookup()) {
                 for (CandidateCursor candidates : lookup.findCandidates(keys)) {
                     values.add(findValue(candidates, keys.get(values.size())));
+                    readCount += candidates.getReadCount() + candidates.getAddressCount();
                 }
             }
+            // Counted last, because DeferredReads repeats a call that fails.
+            resources.readCount.add(readCount);
             if (relocationCount.get() == startCount) {
+                resources.lookupCount.add(keys.size());
                 return values;
             }
         }
@@ -240,12 +245,11 @@ public final class HistoryStore implements AutoCloseable {
 
     private byte @Nullable [] findValue(CandidateCursor candidates, byte[] key) throws IOException {
         byte[] value = null;
-        int blockCount = 0;
+
         for (long address; value == null && (address = candidates.readNextAddress()) != RunIndex.NO_ADDRESS; ) {
             value = segments.findValue(address, key);
-            blockCount++;
         }
-        resources.readCount.add(candidates.getReadCount() + blockCount);
+
         return value;
     }
 

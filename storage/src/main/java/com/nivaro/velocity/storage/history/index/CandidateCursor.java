@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.history.index;
 
 import com.nivaro.velocity.storage.file.BatchReads;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
+import com.nivaro.velocity.storage.file.DeferredReads;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.file.NativeFile;
 import java.io.IOException;
@@ -26,6 +27,7 @@ public final class CandidateCursor {
     private long[] ordinals = NO_ORDINALS;
     private int ordinalIndex;
     private int readCount;
+    private int addressCount;
 
     /** The slice that has the pending page, or null if the current run has no more. */
     private @Nullable OpenSlice slice;
@@ -46,12 +48,24 @@ public final class CandidateCursor {
     public long readNextAddress() throws IOException {
         while (needsPage()) {
             ByteBuffer buffer = SCRATCH.get().buffer.clear().limit(PageFile.PAGE_BYTES);
-            getPendingFile().file.readPages(getPendingFile().getChannel(), pageIndex, buffer);
+            OpenSlice.SharedFile pending = getPendingFile();
+            if (DeferredReads.tryReadBlock(pending.nativeFile, pageIndex * PageFile.PAGE_BYTES, buffer)) {
+                buffer.flip();
+            } else {
+                pending.file.readPages(pending.getChannel(), pageIndex, buffer);
+            }
             acceptPage(buffer);
         }
-        return ordinalIndex < ordinals.length
-                ? runs[runIndex].run().addresses().getAddress(ordinals[ordinalIndex++])
-                : RunIndex.NO_ADDRESS;
+        if (ordinalIndex == ordinals.length) {
+            return RunIndex.NO_ADDRESS;
+        }
+        addressCount++;
+        return runs[runIndex].run().addresses().getAddress(ordinals[ordinalIndex++]);
+    }
+
+    /** Returns the number of addresses returned so far. */
+    public int getAddressCount() {
+        return addressCount;
     }
 
     /** Returns the number of pages read so far. */

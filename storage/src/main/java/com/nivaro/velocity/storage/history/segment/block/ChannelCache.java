@@ -1,6 +1,8 @@
 package com.nivaro.velocity.storage.history.segment.block;
 
+import com.nivaro.velocity.storage.file.DeferredReads;
 import com.nivaro.velocity.storage.file.DirectFiles;
+import com.nivaro.velocity.storage.file.NativeFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
@@ -25,14 +27,17 @@ final class ChannelCache {
 
     private static final class SharedChannel {
         private final FileChannel channel;
+        private final NativeFile nativeFile;
         private final AtomicInteger referenceCount = new AtomicInteger(1);
 
-        SharedChannel(FileChannel channel) {
-            this.channel = channel;
+        SharedChannel(Path path) throws IOException {
+            channel = DirectFiles.openDirect(path, StandardOpenOption.READ);
+            nativeFile = new NativeFile(path);
         }
 
         void releaseReference() {
             if (referenceCount.decrementAndGet() == 0) {
+                nativeFile.close();
                 try {
                     channel.close();
                 } catch (IOException ignored) {
@@ -57,7 +62,9 @@ final class ChannelCache {
         while (true) {
             SharedChannel shared = acquireChannel(file);
             try {
-                return shared.channel.read(target.position(startPosition), fileOffset);
+                return DeferredReads.tryReadBlock(shared.nativeFile, fileOffset, target.position(startPosition))
+                        ? DirectFiles.BLOCK_BYTES
+                        : shared.channel.read(target, fileOffset);
             } catch (ClosedChannelException closure) {
                 // The interruption of any reading thread closes the channel for all.
                 if (Thread.currentThread().isInterrupted()) {
@@ -93,8 +100,7 @@ final class ChannelCache {
                 return cached;
             }
         }
-        var opened =
-                new SharedChannel(DirectFiles.openDirect(directory.resolve(file.getName()), StandardOpenOption.READ));
+        var opened = new SharedChannel(directory.resolve(file.getName()));
         SharedChannel evicted = null;
         synchronized (this) {
             if (!isClosed) {
