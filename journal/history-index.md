@@ -15,9 +15,12 @@ the temporary space of a merge. The targets, at 80 million records in runs of 60
 |---|---:|---:|
 | Absent key, with hashing, in batches of 64 / 8 / 1 | 300 ns | 303 to 358 / 370 to 429 / 700 to 810 ns |
 | Hashing, sorting, writing and merging | 150 ns | 286 to 330 ns: **missed** |
-| Bytes written | 25 | 24.0 |
-| Absent keys that match with all planes, at 80 million / 1 billion | Well under 0.5% | 0.046% / 0.18% |
+| Bytes written | 25 | 24.6 |
+| Absent keys that match with all planes, at 80 million / 1 billion | Well under 0.5% | 0.016% / 0.18% |
 | Reads per absent key at 0.4 bytes, 1.07 billion records | 0.26 | 0.20 |
+
+At first, runs above 16 million entries had 12 planes. Raising that limit to 134 million cut the matches at 80 million from 0.046% to 0.016%, and raised
+the bytes written from 24.0 to 24.6 and the memory from 1.83 to 2.35 bytes per record. All other figures here, and the billion, were measured before that change.
 
 ## Roofline
 
@@ -96,6 +99,21 @@ alone would take 6 of the 10 µs that the whole cluster has. So `io_uring` is ke
 not complete is repeated by the blocking path, which reports the errors and is the only path on other platforms and simulated file systems.
 
 Through the index, a read took 31 to 34, 15 and 11 µs in batches of 1, 4 and 16. Decoding only the requested entries of a page then gave 9.2 to 9.4 µs instead of 11.1 to 12.4.
+
+## Lookups of refunds
+
+In a node at 500,000/s, the lookup threads took 540 ns per authorization, against a budget of 100. Nearly all of it was refunds of old charges: each woke a thread,
+and slept in two reads. Their batches had one key, so `io_uring` did nothing for them. One thread now collects the lookups of all partitions' decisions for 3 ms. A
+separate program sent lookups of stored events at random times, in three alternating rounds:
+
+| Lookups per second | Pool: µs of CPU each; mean latency | Batches |
+|---:|---|---|
+| 1,200 | 174 to 188; 0.5 to 0.9 ms | 95 to 100; 2.5 to 3.4 ms |
+| 2,400 (a node at 1,000,000/s) | 151 to 163; 0.4 to 0.7 ms | 58 to 72; 3.4 to 3.7 ms |
+
+That would be about 150 ns per authorization at 1,000,000/s; it was not measured in a cluster. A lookup crosses the index, a segment and sometimes a dictionary on disk.
+Instead of a state machine in each, `DeferredReads` runs the blocking code until it lacks a block, and again once the batch has read it. Every failure, and whatever
+exceeds a queue of 64, goes to the pool as before.
 
 ## Memory
 
