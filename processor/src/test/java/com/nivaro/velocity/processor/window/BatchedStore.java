@@ -23,7 +23,6 @@ final class BatchedStore {
     private final long[] amounts = new long[MAX_BATCH_SIZE];
     private final long[] hashes = new long[MAX_BATCH_SIZE];
     private final long[] values = {1, 0};
-    private final byte[] readKey = new byte[KEY_BYTES];
     private final long @Nullable [] totals;
     private int size;
 
@@ -70,11 +69,22 @@ final class BatchedStore {
         }
     }
 
-    void readKey(long key, long asOf, long[] result, CallTimes readTimes) {
-        writeKey(key, readKey, 0);
+    void queueRead(long key) {
+        queueEvent(key, 0, 0);
+    }
+
+    /** Answers the queued reads as one prefetched group. */
+    void answerReads(long asOf, long[] result, CallTimes readTimes) {
+        if (size == 0) {
+            return;
+        }
         long startNanos = System.nanoTime();
-        store.read(store.hashKey(readKey, 0, KEY_BYTES), readKey, 0, KEY_BYTES, asOf, result);
+        prefetchGroup(0, size);
+        for (int index = 0; index < size; index++) {
+            store.read(hashes[index], keys, index * KEY_BYTES, KEY_BYTES, asOf, result);
+        }
         readTimes.recordCall(startNanos);
+        size = 0;
     }
 
     private static void writeKey(long key, byte[] array, int offset) {
@@ -82,11 +92,15 @@ final class BatchedStore {
         LittleEndian.putLong(array, offset + 1 + Long.BYTES, key * 0x9E37_79B9_7F4A_7C15L);
     }
 
-    private void applyGroup(int start, int end, long logTime) {
+    private void prefetchGroup(int start, int end) {
         for (int index = start; index < end; index++) {
             hashes[index] = store.hashKey(keys, index * KEY_BYTES, KEY_BYTES);
             store.prefetch(hashes[index]);
         }
+    }
+
+    private void applyGroup(int start, int end, long logTime) {
+        prefetchGroup(start, end);
         for (int index = start; index < end; index++) {
             values[1] = amounts[index];
             store.add(hashes[index], keys, index * KEY_BYTES, KEY_BYTES, times[index], values, logTime, totals);

@@ -50,12 +50,14 @@ final class HotKeyBenchmark {
         var readTimes = new CallTimes();
         long[] totals = new long[4];
         for (int count = 0; count < READ_COUNT; count++) {
-            batched.readKey(1, logTime + count * windowMillis / READ_COUNT, totals, readTimes);
+            batched.queueRead(1);
+            batched.answerReads(logTime + count * windowMillis / READ_COUNT, totals, readTimes);
         }
         System.out.println("  idle read " + readTimes.formatSummary(READ_COUNT));
 
         var jumpTimes = new CallTimes();
-        batched.readKey(1, logTime + windowMillis * 9 / 10, totals, jumpTimes);
+        batched.queueRead(1);
+        batched.answerReads(logTime + windowMillis * 9 / 10, totals, jumpTimes);
         System.out.println("  read after a clock step of a tenth of the window " + jumpTimes.formatSummary(1));
 
         var expiryTimes = new CallTimes();

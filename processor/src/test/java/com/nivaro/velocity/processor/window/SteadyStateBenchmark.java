@@ -99,11 +99,13 @@ final class SteadyStateBenchmark {
     private void readKeys(int partition, int eventCount, CallTimes readTimes) {
         long asOf = logTime + BatchedStore.READ_AHEAD_MILLIS;
         for (double due = eventCount * CARD_READS_PER_EVENT; due > random.nextDouble(); due--) {
-            cards[partition].readKey(BatchedStore.generateRank(random, CARDS_PER_PARTITION), asOf, totals, readTimes);
+            cards[partition].queueRead(BatchedStore.generateRank(random, CARDS_PER_PARTITION));
         }
+        cards[partition].answerReads(asOf, totals, readTimes);
         for (double due = eventCount * MERCHANT_READS_PER_EVENT; due > random.nextDouble(); due--) {
-            merchants[partition].readKey(generateMerchant(partition), asOf, totals, readTimes);
+            merchants[partition].queueRead(generateMerchant(partition));
         }
+        merchants[partition].answerReads(asOf, totals, readTimes);
     }
 
     private void evictCache(int byteCount) {
