@@ -117,6 +117,9 @@ One sender at 250,000/s, with the stub polling every 5 ms. The three variants ra
 At a load average of 27 the last row cost 1.99 µs. The prototype's generator and client cost 1.07 µs, with no object per request. The public API needs strings for the id and
 both keys, an event, a future, its callback and a result, which is about 1,200 bytes. Socket writes are an eighth of the cost, and the three reads of the clock a twentieth.
 
+Two single runs on three sender CPUs, at a load average of 83 to 101, had the rates per CPU of the targets. Appends alone at 875,000/s, like 3,500,000/s on twelve CPUs, cost 2.1 µs and were all
+answered in time, with a send delay of 0.8 ms at p99 and 3.2 ms at p99.9. `peak.yaml` at 1,000,000/s, like 2,000,000/s on six, cost 3.0 µs and saturated those CPUs. **No valid run at these rates exists yet.**
+
 The delay line's TUN devices now offload TCP checksums. Between writes of 4,000 and 60,000 bytes, its cost per byte fell from 0.61, 0.61 and 0.49 ns to 0.46, 0.35 and 0.43 ns
 in alternate runs. At 300 bytes per authorization and 2,000,000/s that is a quarter of a CPU; the rest of its time is per packet and per wake-up.
 
