@@ -80,7 +80,7 @@ The wheel's totals are free, but the prototypes avoid its problems:
 | Log time jumps | Edges move in slices of 1,024 entries. A table whose events have all expired is freed at once |
 | Log time is set back | `TableClock` already keeps the cutoff above every freed event, and an edge is only a set of cursors, so nothing else is needed |
 
-These cost about 45% over the prototype with an index, and 1 to 2 GiB for 64-byte records and time markers.
+These cost 35 to 40% over the prototype with an index, and 1 to 2 GiB for 64-byte records and time markers.
 
 **Hashing.** Keys that are keyed hashes are hashed again, because clients have that key and can send any 16 bytes. The hash is now Polymur,
 whose collision bound is proven, with a random seed per replica; it takes about 8 ns. Keys are compared in full.
@@ -105,7 +105,7 @@ instead of 171. Reads took 60 ns per authorization instead of 49, since they mov
 | Snapshot passes read records in sequence | With `fraud-rules.yaml`, the sweep fell from 1,054 to 289 ns per event |
 | Prefetch the records of new keys; open an inline entry without a search (together) | None measurable: apply took 4,847 and 4,793 ns with `fraud-rules.yaml` |
 
-`ApplyBenchmark owner 4000000 21 fraud-rules` gave the last two rows. Its apply is spread over 13 tables; no method has over 6%. The next
+`ApplyBenchmark owner 4000000 21 fraud-rules` gave the last two rows. Its apply is spread over 11 tables; no method has over 6%. The next
 step there is one record per key for all tables of a key name, instead of a lookup in each.
 
 One hot key with 50 events per ms takes 120 to 150 ns per add, with or without totals, and 130 MB. Equal milliseconds are no longer merged.
