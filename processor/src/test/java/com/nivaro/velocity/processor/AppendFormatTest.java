@@ -84,6 +84,28 @@ class AppendFormatTest {
         }
     }
 
+    @Test
+    void restoresDeltasWhoseTimesAreFarFromTheirBaseTime() {
+        try (TestReplica replica = new TestReplica(SCHEMA, 0, 1, 1)) {
+            PartitionState state = replica.getState();
+            long[] ages = {0, 299_999, 300_000, -Limits.MAX_FUTURE_MILLIS, NOW, 5};
+            for (long age : ages) {
+                replica.executeWrite(FrameType.APPEND, requests.encodeAppend("e" + age, "c1", NOW - age, FIELDS), NOW);
+                ByteWriter batch = new ByteWriter();
+                state.writeDeltaBatch(0, state.getDeliveredSequence(0), Integer.MAX_VALUE, batch);
+                ByteWriter entry = TestReplica.beginEntry(NOW);
+                state.writeDeliverCommand(new ByteReader(batch.toByteArray()), entry);
+                replica.applyEntry(entry, null);
+            }
+            replica.takeCheckpoint();
+            replica.restartReplica(2);
+            Map.of(NOW, 4L, NOW + 1, 3L, NOW + 299_995, 2L, NOW + 300_000, 1L)
+                    .forEach((asOf, count) -> assertThat(Answers.readAggregates(replica.executeRead(
+                                    FrameType.READ_AGGREGATES, requests.encodeAggregatesRead(1, "m1", false), asOf)))
+                            .startsWith(count));
+        }
+    }
+
     private static EventRecord findEvent(TestReplica replica, byte[] request) {
         PartitionState state = replica.getState();
         byte[] key =

@@ -32,6 +32,8 @@ public final class AggregateResults {
     private final Coverage[][] coveragesByAggregate;
 
     private final TableClock[][] clocksByAggregate;
+    private final TableClock[] allClocks;
+    private final Coverage[] allCoverages;
     private final KeyDefinition key;
 
     public AggregateResults(KeyDefinition key, ColumnStore columns) {
@@ -57,9 +59,20 @@ public final class AggregateResults {
                     .filter(Objects::nonNull)
                     .toArray(Coverage[]::new);
         }
+        allClocks = Arrays.stream(clocksByAggregate)
+                .flatMap(Arrays::stream)
+                .distinct()
+                .toArray(TableClock[]::new);
+        allCoverages = Arrays.stream(coveragesByAggregate)
+                .flatMap(Arrays::stream)
+                .distinct()
+                .toArray(Coverage[]::new);
     }
 
     public List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
+        if (areComplete(allClocks, allCoverages, asOf)) {
+            return List.of();
+        }
         List<SchemaProgress.IncompleteAggregate> incomplete = new ArrayList<>();
         for (int index = 0; index < aggregates.length; index++) {
             if (!isComplete(index, asOf)) {
@@ -78,13 +91,14 @@ public final class AggregateResults {
     /** Writes the {@code aggregates} encoding. */
     void writeValues(ByteWriter answer) {
         answer.writeVarLong(aggregates.length);
+        boolean areAllComplete = areComplete(allClocks, allCoverages, columns.getResultTime());
         for (int index = 0; index < aggregates.length; index++) {
             AggregateDefinition aggregate = aggregates[index];
             if (aggregate == null) {
                 AggregateValues.writeDropped(answer);
                 continue;
             }
-            if (!isComplete(index, columns.getResultTime())) {
+            if (!areAllComplete && !isComplete(index, columns.getResultTime())) {
                 AggregateValues.writeIncompleteMark(answer);
                 if (coveragesByAggregate[index].length > 0 && !coversOneSetOfEvents(index)) {
                     writeValueOfNoEvents(aggregate.function(), answer);
@@ -147,12 +161,16 @@ public final class AggregateResults {
     }
 
     private boolean isComplete(int index, long asOf) {
-        for (TableClock clock : clocksByAggregate[index]) {
+        return areComplete(clocksByAggregate[index], coveragesByAggregate[index], asOf);
+    }
+
+    private static boolean areComplete(TableClock[] clocks, Coverage[] coverages, long asOf) {
+        for (TableClock clock : clocks) {
             if (asOf < clock.getCompletionTime()) {
                 return false;
             }
         }
-        for (Coverage coverage : coveragesByAggregate[index]) {
+        for (Coverage coverage : coverages) {
             if (!coverage.isComplete(asOf)) {
                 return false;
             }

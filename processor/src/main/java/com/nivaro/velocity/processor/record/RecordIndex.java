@@ -18,7 +18,10 @@ final class RecordIndex {
     private static final int MAX_TABLE_ENTRY_COUNT = SLOT_COUNT * 5 / 8;
 
     /** The limit of a table that is expected to split anyway. It spreads the splits over the first inserts. */
-    private static final int EARLY_SPLIT_ENTRY_COUNT = 128;
+    private static final int EARLY_SPLIT_ENTRY_COUNT = 256;
+
+    /** Such a table splits into up to 8, so that few tables are cleared and scanned only to be replaced. */
+    private static final int MAX_SPLIT_BITS = 3;
 
     private final RecordArena arena;
     private final int expectedPrefixBits;
@@ -134,22 +137,26 @@ final class RecordIndex {
     }
 
     private void splitTable(Table table, int hash) {
-        if (table.prefixBits == directoryBits) {
+        int missingBits = expectedPrefixBits - table.prefixBits;
+        int prefixBits = table.prefixBits + (missingBits > 0 ? (missingBits - 1) % MAX_SPLIT_BITS + 1 : 1);
+        if (prefixBits > directoryBits) {
             Table[] previous = directory;
-            directory = new Table[previous.length * 2];
-            Arrays.setAll(directory, i -> previous[i / 2]);
+            int addedBits = prefixBits - directoryBits;
+            directory = new Table[previous.length << addedBits];
+            Arrays.setAll(directory, i -> previous[i >>> addedBits]);
             addresses =
                     Arrays.stream(directory).mapToLong(member -> member.address).toArray();
-            directoryBits++;
+            directoryBits = prefixBits;
         }
-        int halfLength = 1 << (directoryBits - table.prefixBits - 1);
-        int start = getDirectoryIndex(hash) & -(2 * halfLength);
-        Arrays.fill(directory, start, start + halfLength, new Table(table.prefixBits + 1));
-        Arrays.fill(directory, start + halfLength, start + 2 * halfLength, new Table(table.prefixBits + 1));
-        for (int i = start; i < start + 2 * halfLength; i++) {
-            addresses[i] = directory[i].address;
+        int length = 1 << (directoryBits - table.prefixBits);
+        int partLength = 1 << (directoryBits - prefixBits);
+        int start = getDirectoryIndex(hash) & -length;
+        for (int partStart = start; partStart < start + length; partStart += partLength) {
+            Table part = new Table(prefixBits);
+            Arrays.fill(directory, partStart, partStart + partLength, part);
+            Arrays.fill(addresses, partStart, partStart + partLength, part.address);
         }
-        tableCount++;
+        tableCount += length / partLength - 1;
         for (int sourceSlot = 0; sourceSlot < SLOT_COUNT; sourceSlot++) {
             long entry = table.getEntry(sourceSlot);
             if (entry != NO_ENTRY) {
