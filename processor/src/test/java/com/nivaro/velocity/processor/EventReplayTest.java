@@ -108,6 +108,25 @@ class EventReplayTest {
         }
     }
 
+    @Test
+    void asksForTextsOnlyIfAFilterReadsOne() {
+        Map.of("event.amount > 1", false, "has(event.note)", true, "event.note == 'a'", true, "event.id == 'e'", true)
+                .forEach((filter, expected) -> {
+                    String text = TEXT.replace("amount: int}", "amount: int, note: {type: string, optional: true}}")
+                            .replace("field: refunded,", "field: refunded, where: \"" + filter + "\",");
+                    try (TestReplica other = new TestReplica(Schema.parse(text, "s.yaml"), 0, 1, 1)) {
+                        other.executeWrite(
+                                FrameType.APPEND, requests.encodeAppend("e", "c", NOW, Map.of("amount", 1)), NOW);
+                        assertThat(other.getState()
+                                        .listEventReplays()
+                                        .getFirst()
+                                        .needsTexts())
+                                .as(filter)
+                                .isEqualTo(expected);
+                    }
+                });
+    }
+
     private Schema applySchema(Schema previous, String text) {
         Schema next = previous.parseSuccessor(new SchemaSource(text, false), "s.yaml");
         replica.applySchema(next, NOW);

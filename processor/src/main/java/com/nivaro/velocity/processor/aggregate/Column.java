@@ -4,6 +4,8 @@ import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.expression.Member;
+import com.nivaro.velocity.processor.expression.ValueType;
 import com.nivaro.velocity.processor.window.AggregateTable;
 import com.nivaro.velocity.processor.window.DistinctTable;
 import com.nivaro.velocity.processor.window.ExtremumTable;
@@ -39,6 +41,13 @@ public record Column(
         boolean matches(AggregatedEvent event) {
             return (requiredField == null || event.isPresent(requiredField.id()))
                     && (filter == null || event.matches(filter));
+        }
+
+        boolean readsText() {
+            return (requiredField != null && requiredField.isText())
+                    || (filter != null
+                            && filter.condition().listMembers(Member.Variable.EVENT).stream()
+                                    .anyMatch(member -> member.type() == ValueType.STRING));
         }
 
         boolean readsMutableField() {

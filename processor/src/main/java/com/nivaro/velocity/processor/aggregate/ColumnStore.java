@@ -166,6 +166,12 @@ public final class ColumnStore implements AutoCloseable {
         return longestReplayedMillis;
     }
 
+    /** Returns whether a replayed column depends on an event's id or on a string field. */
+    public boolean replaysTexts() {
+        return columns.subList(0, replayedCount).stream()
+                .anyMatch(column -> column.condition().readsText());
+    }
+
     /** Returns the event time up to which no replayed column has an event. */
     public long getReplayCutoff(long logTime) {
         return replayedCount == 0 ? Long.MAX_VALUE : logTime - longestReplayedMillis;

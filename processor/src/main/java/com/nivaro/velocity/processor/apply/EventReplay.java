@@ -81,6 +81,11 @@ public final class EventReplay implements RecordScan {
     }
 
     @Override
+    public boolean needsTexts() {
+        return primary.getColumns().replaysTexts();
+    }
+
+    @Override
     public boolean visitRecord(byte[] key, byte[] value) {
         EventRecord record = EventRecord.decode(value);
         passRangesBefore(record.offset());

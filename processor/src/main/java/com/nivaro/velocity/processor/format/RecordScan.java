@@ -13,6 +13,11 @@ public interface RecordScan {
     /** Returns the event time up to which events may be left out. */
     long getCutoff();
 
+    /** If false, a record may have an empty id and an empty outcome, and may lack its string fields. */
+    default boolean needsTexts() {
+        return true;
+    }
+
     /** Returns whether to continue with the next event. */
     boolean visitRecord(byte[] key, byte[] value);
 }

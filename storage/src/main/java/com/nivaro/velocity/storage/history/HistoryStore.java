@@ -15,6 +15,7 @@ import com.nivaro.velocity.storage.history.index.IndexState;
 import com.nivaro.velocity.storage.history.index.RunBuilder;
 import com.nivaro.velocity.storage.history.index.RunIndex;
 import com.nivaro.velocity.storage.history.segment.IndexEntrySink;
+import com.nivaro.velocity.storage.history.segment.RecordVisitor;
 import com.nivaro.velocity.storage.history.segment.Segment;
 import com.nivaro.velocity.storage.history.segment.SegmentAppender;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
@@ -110,13 +111,18 @@ public final class HistoryStore implements AutoCloseable {
     }
 
     public void scanEvents(RecordScan scan) throws IOException {
-        segments.scanEvents(
-                scan.getStreamId(),
-                scan.getStartOffset(),
-                scan.getCutoff(),
-                (_, array, keyLength, valueLength) -> scan.visitRecord(
-                        Arrays.copyOf(array, keyLength),
-                        Arrays.copyOfRange(array, keyLength, keyLength + valueLength)));
+        segments.scanEvents(scan.getStreamId(), scan.getStartOffset(), scan.getCutoff(), new RecordVisitor() {
+            @Override
+            public boolean visitRecord(long address, byte[] array, int keyLength, int valueLength) {
+                return scan.visitRecord(
+                        Arrays.copyOf(array, keyLength), Arrays.copyOfRange(array, keyLength, keyLength + valueLength));
+            }
+
+            @Override
+            public boolean needsTexts() {
+                return scan.needsTexts();
+            }
+        });
     }
 
     /** Adds the records of a checkpoint, and drops the segments that have expired. */

@@ -50,8 +50,12 @@ final class RecordReader {
             firstPage = BlockSearch.findBlock(context.blocks(), segment.file(), range, fromOffset, Block::sortKey)
                     .pageIndex();
         }
+        boolean needsTexts = visitor.needsTexts();
         return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (address, group) -> {
             if (group.hasFirstVersions()) {
+                if (!needsTexts) {
+                    group.omitEventTexts();
+                }
                 group.prefetchTexts();
                 for (int row = 0; row < group.getRowCount(); row++) {
                     if (group.getOffset(row) >= fromOffset && !visitRow(address, group, row, false, visitor)) {

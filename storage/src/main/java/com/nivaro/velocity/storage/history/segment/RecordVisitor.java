@@ -10,4 +10,9 @@ public interface RecordVisitor {
      * @param array starts with the key, directly followed by the value, and is valid only during the call
      */
     boolean visitRecord(long address, byte[] array, int keyLength, int valueLength) throws IOException;
+
+    /** See {@code RecordScan#needsTexts}. Only a scan of events asks. */
+    default boolean needsTexts() {
+        return true;
+    }
 }

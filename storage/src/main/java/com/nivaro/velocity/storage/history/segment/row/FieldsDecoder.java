@@ -33,6 +33,15 @@ final class FieldsDecoder {
         fields = found.toArray(Field[]::new);
     }
 
+    private FieldsDecoder(Field[] fields) {
+        this.fields = fields;
+    }
+
+    FieldsDecoder selectNumbers() {
+        return new FieldsDecoder(
+                Arrays.stream(fields).filter(field -> field.texts == null).toArray(Field[]::new));
+    }
+
     List<TextDecoder> listTexts() {
         return Arrays.stream(fields).map(Field::texts).filter(Objects::nonNull).toList();
     }

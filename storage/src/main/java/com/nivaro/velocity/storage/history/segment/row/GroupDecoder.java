@@ -32,9 +32,10 @@ public final class GroupDecoder {
     private final ColumnReader rawKeys;
     private final TextDecoder ids;
     private final TextDecoder primaryKeys;
-    private final FieldsDecoder fields;
+    private FieldsDecoder fields;
     private final FieldsDecoder mutableFields;
     private @Nullable OutcomeDecoder outcomes;
+    private boolean omitsEventTexts;
 
     private GroupDecoder(RowGroup group, TextSource dictionary) {
         this.group = group;
@@ -111,6 +112,12 @@ public final class GroupDecoder {
         return null;
     }
 
+    /** Makes the rows of events faster to read: their ids and outcomes become empty, and their string fields absent. */
+    public void omitEventTexts() {
+        omitsEventTexts = true;
+        fields = fields.selectNumbers();
+    }
+
     /** Overlaps the dictionary's cache misses before all rows are read. */
     public void prefetchTexts() {
         int[] ordinals = new int[getRowCount()];
@@ -140,7 +147,12 @@ public final class GroupDecoder {
                     .writeLong(Long.reverseBytes(feedIndexes.getNumber(row)));
             return;
         }
-        ids.copyText(row, dictionary, output.writeVarLong(header));
+        output.writeVarLong(header);
+        if (omitsEventTexts) {
+            output.writeByte(0);
+        } else {
+            ids.copyText(row, dictionary, output);
+        }
         if (kind == RecordLayout.KIND_EVENT || kind == RecordLayout.KIND_ANSWER) {
             primaryKeys.copyText(row, dictionary, output);
         }
@@ -207,7 +219,9 @@ public final class GroupDecoder {
         }
         if ((rowFlags & RecordLayout.FLAG_OUTCOME) != 0) {
             int prefixOffset = SizePrefix.beginContent(output);
-            writeOutcome(row, true, output);
+            if (!omitsEventTexts) {
+                writeOutcome(row, true, output);
+            }
             SizePrefix.endContent(output, prefixOffset);
         }
         fields.writeFields(row, dictionary, output);
