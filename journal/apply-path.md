@@ -94,6 +94,9 @@ repeats the event's record directly after it, so the store keeps only its number
 | Refund, ns | 4,880, 5,134 | 2,617, 3,887; 3,389 with the new window store |
 | Its heap bytes | 4,060 | 2,130 |
 
+3 million guarded appends on 1.5 million cards, with a country and a device, took 49.1 bytes each in the real store, in one run: 34.9 in
+segments, 9.1 in the unmerged index, 4.5 in dictionaries and 0.6 in list heads. The card's window inputs took 33 more, until they expire.
+
 Such an outcome expires with its event, which leaves gaps in the feed's numbers. A gap can have billions of numbers, and an empty page
 must still mean the end. Span records say that an aligned range of 2^12 to 2^40 outcomes are all guarded, so a client crosses any gap in
 about 90 requests at most. Outcomes that 0.1.0 logged have no spans, and are crossed 256 at a time.
