@@ -55,6 +55,7 @@ public final class InProcessCluster implements AutoCloseable {
     private final Map<Integer, FeatureRange> supportedLevels = new ConcurrentHashMap<>();
     private final Map<Integer, Duration> clockOffsets = new ConcurrentHashMap<>();
     private final Set<Integer> foundedNodeIds = ConcurrentHashMap.newKeySet();
+    private List<Integer> founderIds = NODE_IDS;
 
     /** Writes the configuration files, but starts no node. {@code extraSettings} is appended to each file. */
     public InProcessCluster(Path directory, String extraSettings) throws IOException {
@@ -151,6 +152,15 @@ public final class InProcessCluster implements AutoCloseable {
         return nodeIds;
     }
 
+    /** Starts a new cluster of two replica sets, and waits until all nodes serve. */
+    public void startSixNodes() throws IOException {
+        founderIds = configureSixNodes();
+        for (int nodeId : founderIds) {
+            startNode(nodeId);
+        }
+        startAllNodes();
+    }
+
     /** Accepts data loss on every running node until the cluster is healthy. */
     public void acceptDataLoss(VelocityClient client) {
         waitUntil("the loss is accepted", () -> {
@@ -188,7 +198,7 @@ public final class InProcessCluster implements AutoCloseable {
 
     /** Gives a new node from 1 to 3 what {@code velocity cluster init} would, so that it can start without its peers. */
     public void foundNode(int nodeId) throws IOException {
-        if (!NODE_IDS.contains(nodeId) || !foundedNodeIds.add(nodeId)) {
+        if (!founderIds.contains(nodeId) || !foundedNodeIds.add(nodeId)) {
             return;
         }
         NodeConfig config = loadConfig(nodeId);

@@ -17,6 +17,9 @@ public final class ReplicaDeltas {
     /** A backlog that is younger than this is no problem yet; a failover can cause one. */
     private static final long MIN_PROBLEM_AGE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+    /** A backlog of this size gets a checkpoint whenever it has halved. */
+    private static final long MIN_FREED_BYTES = 1 << 20;
+
     private final ShardContext context;
     private final ShardDeltas shard;
     private final RaftReplica raft;
@@ -28,7 +31,10 @@ public final class ReplicaDeltas {
     private final OutboxAge outboxAge;
     private DeltaDestination destination;
     private long nextTrimNanos;
-    private boolean hadSpilledDeltas;
+
+    /** The highest since this class last requested a checkpoint. */
+    private long peakSpilledBytes;
+
     private boolean isRemoved;
 
     /** {@code isLogAvailable} tells whether the replica is an owner that can propose entries without overload. */
@@ -158,9 +164,10 @@ public final class ReplicaDeltas {
             trimmer.sendDeliveries(outbox, raft.getOwnerNodeId());
         }
         // Only a checkpoint deletes trimmed blocks, and none comes soon if a full disk has stopped the writes.
-        if (hadSpilledDeltas && outbox.getSpilledBytes() == 0 && context.host().getResourceShortage() != null) {
+        if (peakSpilledBytes >= MIN_FREED_BYTES && outbox.getSpilledBytes() <= peakSpilledBytes / 2) {
             replicaState.getCheckpointer().requestCheckpoint();
+            peakSpilledBytes = 0;
         }
-        hadSpilledDeltas = outbox.getSpilledBytes() > 0;
+        peakSpilledBytes = Math.max(peakSpilledBytes, outbox.getSpilledBytes());
     }
 }
