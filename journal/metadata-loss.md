@@ -52,3 +52,24 @@ log, and so counts as lost. It keeps the backup's checkpoints, from which accept
 
 Treating every node that takes another's map as lost was rejected, because all nodes but one do that in a normal restore. A list of nodes, instead of partitions, would
 also name a node that was started empty by mistake and is restored afterwards.
+
+## Verification
+
+Without the change, the three cases of `MetadataLossTest` and the new one of `IncarnationTest` fail: the client keeps the lost version, the metadata accepts a
+second version 2 over partitions that have version 3, timeline 1 is used twice, and the restored replica set does not wait.
+
+`fault-test --loopback --rate 3000 --duration 150s --shards 1` ran two or three at a time on eight shared CPUs. Even seeds had three nodes, and odd ones six. No run reported a violation.
+
+| Code | Seeds | Result |
+|---|---|---|
+| `66f5a8b2` | 720 | Passed |
+| `66f5a8b2` | 718, 719, 725, and 726 twice | **Failed:** a backfill exceeded its timeout of about 130 s |
+| `66f5a8b2`, and with `3ae6d1ae` | 718, 716 | Stopped early, once the cause was known |
+| `0586662b` with only `66f5a8b2` and `3ae6d1ae` | 716, 719, 722, 725, 726 | Passed, in 14 to 18 minutes each |
+| The same | 718 | **Failed,** by a mistake of the suite; not repeated |
+
+I first blamed the timeouts on the saturated CPUs, and repeated seed 726 with fewer neighbours. It failed again. The cause was `5d8da4bd`, whose interim scan read a whole
+stream for every batch of 256 events. The history store has since replaced that scan, and these seeds have not run on it.
+
+In seed 718 a data loss had applied version 2 before the suite added its extra field. A later rollback to that version rightly kept the field, and the suite expected the
+old text. It now rolls back only to texts that a rollback reproduces.
