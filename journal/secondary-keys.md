@@ -1,5 +1,7 @@
 # Secondary keys and the cost of apply
 
+The queues, subscriptions and proofs of this entry were replaced by [delta streams](delta-streams.md).
+
 ## Problem
 
 An event is acknowledged by its card's partition, but must also count exactly once for its merchant, which lives in another partition. Every
