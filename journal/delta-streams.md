@@ -75,7 +75,8 @@ A loopback cluster at 200,000/s, with 3 shards and a soft heap limit of 1 GiB pe
 | 12 | 416 | 247 | 1,920 | 440 | 4,105 | 4,906 |
 | 192 | 1,497 | 1,124 | 2,980 | 1,000 | 3,418 | 22,792 |
 
-The run with 192 was saturated by its collector and had timeouts, so its reads include rescans. Neither run had a violation, and neither is valid for latency.
+The run with 192 was saturated by its collector and had timeouts, so its reads include rescans. Neither run had a violation, and neither is valid for latency. The probable cause of the collector's load is the
+replication log's tail, whose limit of 8 MiB is per replica: in the benchmark with 192 partitions, 2.3 million `LogEntry` objects and their payloads were most of the live heap.
 
 ### Outages
 
@@ -86,4 +87,4 @@ The run with 192 was saturated by its collector and had timeouts, so its reads i
 | Disks of 800 MiB that fill during the outage | The status named the disk and 320 MiB of backlog. 23 s after the nodes were started, the backlog had drained, 250 MiB were free again and appends succeeded. The merchants counted all 2,400,000 events |
 
 The first run with full disks had no more free space when the backlog had drained. A checkpoint was requested only if the node was below its reserve at that instant, and
-it was hovering around it. A backlog now gets a checkpoint whenever it has halved. The latency of requests during a drain was not measured.
+it was within 1 MiB of it. A backlog now gets a checkpoint whenever it has halved. The latency of requests during a drain was not measured.

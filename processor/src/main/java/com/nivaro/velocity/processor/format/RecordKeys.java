@@ -4,7 +4,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.ByteBuffer;
 
-/** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kinds from 6 up are unused. */
+/** The keys of the record store. Each starts with {@code var} (stream × 16 + kind); kind 6 is an {@link OutboxRecord}, and higher ones are unused. */
 public final class RecordKeys {
     private static final int KIND_BITS = 4;
     private static final int KIND_EVENT = 0;
