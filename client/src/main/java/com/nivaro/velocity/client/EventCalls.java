@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Appends, and reads of aggregates and stored events. */
 final class EventCalls {
     private static final int TYPICAL_APPEND_BYTES = 80;
-    private static final int TYPICAL_QUERY_BYTES = 32;
+    private static final int TYPICAL_QUERY_BYTES = 48;
 
     private EventCalls() {}
 

@@ -9,6 +9,7 @@ import java.nio.file.LinkOption;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -23,8 +24,16 @@ import org.slf4j.LoggerFactory;
 final class DeferredFileDeleter implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(DeferredFileDeleter.class);
 
+    /** A smaller backlog is deleted more slowly, so that steady expiry is a steady load instead of bursts. */
+    private static final long FULL_RATE_BACKLOG_BYTES = 2L << 30;
+
+    static final int MAX_SLOWDOWN = 8;
+
     private final Path directory;
     private final Pacer pacer;
+
+    /** The factor by which the running pass stays below the rate of {@link #pacer}. */
+    private int slowdown = 1;
 
     /** A queued pass deletes everything that was discarded before it starts, so one is enough. */
     private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
@@ -65,7 +74,14 @@ final class DeferredFileDeleter implements AutoCloseable {
 
     private void deleteContent() {
         try {
-            for (Path child : Directories.listChildren(directory)) {
+            List<Path> children = Directories.listChildren(directory);
+            // A directory is a whole replica or snapshot, whose space may be needed soon.
+            long backlogBytes = children.stream()
+                    .map(Path::toFile)
+                    .mapToLong(file -> file.isDirectory() ? FULL_RATE_BACKLOG_BYTES : file.length())
+                    .sum();
+            slowdown = Math.clamp(FULL_RATE_BACKLOG_BYTES / Math.max(1, backlogBytes), 1, MAX_SLOWDOWN);
+            for (Path child : children) {
                 deleteTree(child);
             }
         } catch (IOException failure) {
@@ -93,7 +109,7 @@ final class DeferredFileDeleter implements AutoCloseable {
 
     private void deleteInSteps(Path path) throws IOException {
         for (long byteCount = Files.size(path); byteCount > 0; byteCount = FileShrinker.shrinkFile(path)) {
-            pacer.acquireBytes(Math.min(byteCount, FileShrinker.STEP_BYTES));
+            pacer.acquireBytes(slowdown * Math.min(byteCount, FileShrinker.STEP_BYTES));
         }
     }
 

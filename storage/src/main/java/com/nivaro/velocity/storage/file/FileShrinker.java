@@ -8,7 +8,7 @@ import java.nio.file.StandardOpenOption;
 
 /** Deletes files in steps, because freeing many blocks at once delays log writes ({@code journal/background-io.md}). */
 public final class FileShrinker {
-    public static final int STEP_BYTES = 4 << 20;
+    public static final int STEP_BYTES = 1 << 20;
 
     private FileShrinker() {}
 

@@ -43,6 +43,16 @@ class DeferredFileDeleterTest {
     }
 
     @Test
+    void deletesASmallBacklogOfFilesMoreSlowly() throws Exception {
+        var pacer = new Pacer(Long.MAX_VALUE);
+        try (var fileDeleter = new DeferredFileDeleter(directory.resolve("trash"), pacer)) {
+            fileDeleter.discardPath(createStoreFile());
+            waitUntilTrashIsEmpty();
+        }
+        assertThat(pacer.getAcquiredBytes()).isEqualTo(DeferredFileDeleter.MAX_SLOWDOWN * FILE_BYTES);
+    }
+
+    @Test
     void keepsTheContentOfAFileWithAnotherLink() throws Exception {
         Path file = createStoreFile();
         Path hardLink = Files.createLink(directory.resolve("snapshot.sst"), file);

@@ -25,7 +25,7 @@ public final class Submitter {
     /** Responses are read between two batches of this size. */
     private static final int MAX_BATCH_SIZE = 2048;
 
-    private static final int MAX_WRITES_PER_SECOND = 12_000;
+    private static final int MAX_WRITES_PER_SECOND = 8_000;
 
     private static final long MAX_DRAIN_NANOS = TimeUnit.DAYS.toNanos(1);
 
