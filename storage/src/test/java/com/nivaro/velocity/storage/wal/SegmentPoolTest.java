@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.wal;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.storage.file.FileShrinker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -9,7 +10,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class SegmentPoolTest {
-    private static final int SEGMENT_BYTES = 10 << 20;
+    private static final int SEGMENT_BYTES = 5 * FileShrinker.STEP_BYTES / 2;
 
     @Test
     void shrinksSurplusFileInStepsAndNeverReusesIt(@TempDir Path directory) throws IOException {
@@ -22,8 +23,8 @@ class SegmentPoolTest {
 
         pool.trimFreeFiles(0);
         pool.prepareSegment();
-        assertThat(file).hasSize(6 << 20);
-        assertThat(pool.getSurplusBytes()).isEqualTo(6 << 20);
+        assertThat(file).hasSize(SEGMENT_BYTES - FileShrinker.STEP_BYTES);
+        assertThat(pool.getSurplusBytes()).isEqualTo(SEGMENT_BYTES - FileShrinker.STEP_BYTES);
 
         pool.trimFreeFiles(SEGMENT_BYTES);
         pool.trimFreeFiles(SEGMENT_BYTES);
