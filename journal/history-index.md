@@ -71,6 +71,19 @@ against 24 bytes and 286 ns for tiers alone. One such merge of 1 billion entries
 (the table in `docs/history-index.md`): 0.37 fewer per key at 3.2 bits, 0.044 at 6.6 and 0.009 at 9. A read costs its owner about 100 µs with the switch of
 threads, so the extra 330 ns on three replicas pay from 0.01 saved reads. Base merges therefore run only below 9 bits per record, and not for time-ordered ids.
 
+## Planes for time-ordered ids
+
+With UUIDv7 ids a node loaded every plane, although only the keys of decisions and of key state reach the filters.
+
+| Option | Verdict |
+|---|---|
+| Weight a run's planes by its share of keys without a UUIDv7 | Not built. Every run has some, so the same queries reach all old runs, and equal weights change no plan. A guarded append also queries key state that it does not store, and replayed old ids fall inside the ranges; stored keys show neither |
+| Count the probes of each filter | Not built. A follower has none, so it would take over without planes |
+| **Measure the share of probes on the whole node, and omit a plane per halving** | Chosen |
+
+In `FilterCacheTest`, a run keeps 12 of 16 planes if one query in 24 lacks a UUIDv7, and 8 at one in 1,024. It was not measured on a node.
+Filters of only the keys without a UUIDv7 would be about 40 times smaller for `peak.yaml`, but an entry does not say which kind it is, so that needs a new format.
+
 ## Skew
 
 In the prototype, entries that overflow a page move to the next. A key whose state changes in each checkpoint for 120 days has 1.3 million entries, which

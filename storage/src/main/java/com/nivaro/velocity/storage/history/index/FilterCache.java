@@ -22,12 +22,16 @@ public final class FilterCache {
     /** Below this budget, the reads that a base run saves outweigh its merges ({@code journal/history-index.md}). */
     private static final int MIN_AMPLE_BITS_PER_KEY = 9;
 
+    final ProbeShare probeShare = new ProbeShare();
+
     private final Object rebalanceLock = new Object();
     /** The number of planes that each published filter should have, or 0 until the next plan. */
     private final Map<SliceFilter, Integer> plannedCounts = new LinkedHashMap<>();
 
     private long budgetBytes;
     private boolean isPlanStale;
+    /** The last planes of every filter that stay on disk whatever the budget, because few keys reach the filters. */
+    private int omittedPlaneCount;
     /** The benefit of the best plane that the plan leaves out. */
     private double marginalBenefit;
 
@@ -87,7 +91,7 @@ public final class FilterCache {
     synchronized int choosePlaneCount(Slice slice) {
         updatePlan();
         int planeCount = 0;
-        while (planeCount < slice.filterShape().planeCount()
+        while (planeCount < slice.filterShape().planeCount() - omittedPlaneCount
                 && computeBenefit(slice, planeCount) > marginalBenefit
                 && LoadedFilter.computeBytes(slice.filterShape(), planeCount + 1) <= budgetBytes) {
             planeCount++;
@@ -114,9 +118,11 @@ public final class FilterCache {
     }
 
     private void updatePlan() {
-        if (!isPlanStale) {
+        int omittedCount = probeShare.computeOmittedPlaneCount(omittedPlaneCount);
+        if (!isPlanStale && omittedCount == omittedPlaneCount) {
             return;
         }
+        omittedPlaneCount = omittedCount;
         var planes = new PriorityQueue<Plane>(Comparator.comparingDouble(plane -> -plane.benefit));
         plannedCounts.replaceAll((_, _) -> 0);
         plannedCounts.keySet().forEach(filter -> planes.add(new Plane(filter, 0)));
@@ -132,7 +138,7 @@ public final class FilterCache {
             }
             spareBytes -= byteCount;
             plannedCounts.put(plane.filter, plane.index + 1);
-            if (plane.index + 1 < shape.planeCount()) {
+            if (plane.index + 1 < shape.planeCount() - omittedPlaneCount) {
                 planes.add(new Plane(plane.filter, plane.index + 1));
             }
         }

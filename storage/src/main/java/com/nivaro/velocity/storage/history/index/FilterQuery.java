@@ -27,6 +27,11 @@ public final class FilterQuery {
     private final long[] probes = new long[MAX_PROBE_COUNT * PROBE_LENGTH];
     private int probesEnd;
 
+    /** The pairs of a key and a run since the last sample, and those of them that id ranges have excluded. */
+    private int visitCount;
+
+    private int skipCount;
+
     /** Keeps the compiler from removing loads that only fill the cache. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
@@ -83,6 +88,14 @@ public final class FilterQuery {
         runProbes(matches);
     }
 
+    void reportSampleIfDue(ProbeShare probeShare) {
+        if (visitCount >= ProbeShare.SAMPLE_SIZE) {
+            probeShare.addSample(1 - (double) skipCount / visitCount);
+            visitCount = 0;
+            skipCount = 0;
+        }
+    }
+
     /** Adds a probe for each key from {@code start} up to {@code end} that needs one. */
     private void addProbes(SliceFilter filter, IdRanges idRanges, int start, int end, boolean[] matches) {
         if (probesEnd + (end - start) * PROBE_LENGTH > probes.length) {
@@ -92,8 +105,10 @@ public final class FilterQuery {
         int planeCount = loaded.planeCount();
         long planeBytes = loaded.shape().getPlaneBytes();
         int probe = probesEnd;
+        visitCount += end - start;
         for (int key = start; key < end; key++) {
             if (!idRanges.mayContain(idTimes[key])) {
+                skipCount++;
                 continue;
             }
             if (planeCount == 0) {

@@ -180,6 +180,7 @@ public final class RunIndex implements AutoCloseable {
         } finally {
             queryPhaser.writerCriticalSectionExit(phase);
         }
+        query.reportSampleIfDue(filterCache.probeShare);
     }
 
     /** Pins the published state for a batch of lookups. Fails after {@link #close}. */

@@ -61,6 +61,38 @@ final class FilterCacheTest {
     }
 
     @Test
+    void omitsPlanesWhileIdRangesAnswerMostQueries() throws IOException {
+        try (var fixture = new IndexFixture(directory, Long.MAX_VALUE)) {
+            fixture.addRun(0, 150_000);
+            long planeBytes = fixture.cache.getLoadedBytes() / 16;
+            querySample(fixture, 1024);
+            assertThat(fixture.cache.getLoadedBytes()).isEqualTo(8 * planeBytes);
+            querySample(fixture, 24);
+            assertThat(fixture.cache.getLoadedBytes()).isEqualTo(12 * planeBytes);
+            querySample(fixture, 1);
+            assertThat(fixture.cache.getLoadedBytes()).isEqualTo(16 * planeBytes);
+            querySample(fixture, 1024);
+            assertThat(fixture.cache.getLoadedBytes()).isEqualTo(16 * planeBytes);
+        }
+    }
+
+    @Test
+    void keepsThePlaneCountWhileTheProbeShareIsNearAPowerOfTwo() {
+        var probeShare = new ProbeShare();
+        probeShare.addSample(1.05 / 32);
+        int omittedCount = probeShare.computeOmittedPlaneCount(0);
+        assertThat(omittedCount).isEqualTo(4);
+        for (int i = 0; i < 1000; i++) {
+            probeShare.addSample(0.9 / 32);
+        }
+        assertThat(probeShare.computeOmittedPlaneCount(omittedCount)).isEqualTo(4);
+        for (int i = 0; i < 1000; i++) {
+            probeShare.addSample(0);
+        }
+        assertThat(probeShare.computeOmittedPlaneCount(omittedCount)).isEqualTo(ProbeShare.MAX_OMITTED_PLANE_COUNT);
+    }
+
+    @Test
     void queriesWithoutAllocation() throws IOException {
         ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
         try (var fixture = new IndexFixture(directory, Long.MAX_VALUE)) {
@@ -79,5 +111,17 @@ final class FilterCacheTest {
             assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes).isLessThan(1000);
             assertThat(matches).doesNotContain(false);
         }
+    }
+
+    /** Queries absent keys, of which one in {@code untimedInterval} lacks a UUIDv7 id, and then loads the planned planes. */
+    private static void querySample(IndexFixture fixture, int untimedInterval) throws IOException {
+        var query = new FilterQuery();
+        query.reset(fixture.fingerprinter);
+        for (int i = 1; i <= ProbeShare.SAMPLE_SIZE; i++) {
+            query.addFingerprint(
+                    IndexFixture.createFingerprint(-i), i % untimedInterval == 0 ? Fingerprinter.NO_ID_TIME : i);
+        }
+        fixture.index.queryFilters(query, new boolean[query.getKeyCount()]);
+        fixture.loadFilters();
     }
 }
