@@ -118,9 +118,10 @@ class EventReplayTest {
                         other.executeWrite(
                                 FrameType.APPEND, requests.encodeAppend("e", "c", NOW, Map.of("amount", 1)), NOW);
                         assertThat(other.getState()
-                                        .listEventReplays()
-                                        .getFirst()
-                                        .needsTexts())
+                                                .listEventReplays()
+                                                .getFirst()
+                                                .findColumnVisitor()
+                                        == null)
                                 .as(filter)
                                 .isEqualTo(expected);
                     }

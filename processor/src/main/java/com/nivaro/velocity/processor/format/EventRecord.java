@@ -32,7 +32,7 @@ public record EventRecord(
     private static final int FLAG_EXPLICIT_TIME = 1;
     private static final int FLAG_MUTABLE_FIELDS = 2;
     private static final int FLAG_OUTCOME = 4;
-    private static final int FLAG_REJECTED = 8;
+    static final int FLAG_REJECTED = 8;
     private static final int FLAG_CONFLICT_TIME = 16;
     private static final int FLAG_LOG_TIME = 32;
     private static final int KNOWN_FLAGS = FLAG_EXPLICIT_TIME

@@ -33,9 +33,19 @@ public final class FieldValues {
     }
 
     public void loadFields(byte[] source, int offset, int length) {
-        loadCount++;
+        clearFields();
         array = source;
         decodeFields(reader.wrap(source, offset, length), 0);
+    }
+
+    /** Leaves only the defaults. */
+    void clearFields() {
+        loadCount++;
+    }
+
+    void setNumber(int id, long number) {
+        loadNumbers[id] = loadCount;
+        numbers[id] = number;
     }
 
     /** Adds further fields, at most once after a load. */
@@ -132,10 +142,10 @@ public final class FieldValues {
         while (encoded.hasRemaining()) {
             int header = encoded.readVarInt();
             int id = header >>> 1;
-            loadNumbers[id] = loadCount;
             if ((header & 1) == 0) {
-                numbers[id] = encoded.readSignedVarLong();
+                setNumber(id, encoded.readSignedVarLong());
             } else {
+                loadNumbers[id] = loadCount;
                 int offset = encoded.getOffset();
                 PackedText.skip(encoded);
                 offsets[id] = offset ^ offsetMask;

@@ -1,5 +1,7 @@
 package com.nivaro.velocity.processor.format;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * A bounded visit of a stream's checkpointed events in the order of their log offsets. An event is visited once, with its
  * first version. It may have expired, and its key may since belong to another event. Used by one thread at a time.
@@ -13,9 +15,12 @@ public interface RecordScan {
     /** Returns the event time up to which events may be left out. */
     long getCutoff();
 
-    /** If false, a record may have an empty id and an empty outcome, and may lack its string fields. */
-    default boolean needsTexts() {
-        return true;
+    /**
+     * Returns a visitor to which the store may pass any group of events instead of their records, or null if the scan needs
+     * whole records. A group may begin before {@link #getStartOffset}.
+     */
+    default EventColumns.@Nullable Visitor findColumnVisitor() {
+        return null;
     }
 
     /** Returns whether to continue with the next event. */

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history;
 
+import com.nivaro.velocity.processor.format.EventColumns;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
@@ -119,8 +120,8 @@ public final class HistoryStore implements AutoCloseable {
             }
 
             @Override
-            public boolean needsTexts() {
-                return scan.needsTexts();
+            public EventColumns.@Nullable Visitor findColumnVisitor() {
+                return scan.findColumnVisitor();
             }
         });
     }

@@ -18,25 +18,29 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Restores windows from the segments, whose scan omits texts unless a filter reads one. */
+/** Restores windows from the segments, whose scan passes columns unless a filter reads a text. */
 class WindowReplayTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final int CARD_COUNT = 20;
     private static final String TEMPLATE = """
             streams:
               charges:
-                fields: {card: string, merchant: string, amount: int}
+                fields: {card: string, merchant: string, amount: int, tip: {type: int, default: 7}}
                 mutable_fields: {declined: {type: bool, default: false}}
                 primary_key: card
                 aggregates:
                   card:
                     spend: {function: sum, field: amount, window: 5m}
+                    tips: {function: sum, field: tip, window: 5m}
                     selected: {function: count, window: 5m, where: "FILTER"}
                 decisions:
                   authorize:
                     target: append
                     require: [{condition: "event.amount % 3 != 0", reason: refused}]
                     on_decline: {declined: "true"}
+                  screen:
+                    target: append
+                    require: [{condition: "event.amount % 5 != 0", reason: refused}]
             """;
 
     @ParameterizedTest
@@ -48,15 +52,21 @@ class WindowReplayTest {
             ByteWriter entry = new ByteWriter().writeLong(NOW);
             for (int index = 0; index < 2000; index++) {
                 boolean isGuarded = index % 7 < 3;
-                ByteWriter request =
-                        new ByteWriter().writeVarLong(0).writeByte(isGuarded ? RequestFlags.HAS_DECISION : 0);
+                ByteWriter request = new ByteWriter()
+                        .writeVarLong(0)
+                        .writeByte(RequestFlags.HAS_TIME | (isGuarded ? RequestFlags.HAS_DECISION : 0));
                 PackedText.write(request, "e" + index);
                 PackedText.write(request, "c" + index % CARD_COUNT);
+                // A quarter of the events are older than the window.
+                request.writeVarLong(NOW - index * 7919L % 400_000);
                 if (isGuarded) {
-                    request.writeVarLong(0).writeSizedBytes(new byte[0]);
+                    request.writeVarLong(index % 2).writeSizedBytes(new byte[0]);
                 }
                 PackedText.write(request.writeVarLong(3), "m" + index % 11);
                 request.writeVarLong(4).writeSignedVarLong(index);
+                if (index % 13 < 5) {
+                    request.writeVarLong(6).writeSignedVarLong(index / 100 - 5);
+                }
                 state.prepareWrite(FrameType.APPEND, new ByteReader(request.toByteArray()))
                         .writeCommand(new byte[1][], NOW, entry);
             }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history.segment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.fuzz.FuzzTarget;
+import com.nivaro.velocity.processor.format.EventColumns;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -54,6 +55,7 @@ public final class SegmentStateTarget implements FuzzTarget {
                 store.scanSegment(segment.id(), createVisitor(store), SegmentRecordTarget.PACER);
             }
             store.scanEvents(0, 2, 0, createVisitor(store));
+            store.scanEvents(0, 2, 0, new ColumnVisitor());
             store.loadDictionaries(SegmentRecordTarget.PACER);
             for (DictionaryState dictionary : state.dictionaries()) {
                 store.listKeyEvents(
@@ -61,6 +63,23 @@ public final class SegmentStateTarget implements FuzzTarget {
             }
         } catch (DamagedStoreException damage) {
             assertThat(damage).hasMessageContaining(directory.toString());
+        }
+    }
+
+    private static final class ColumnVisitor implements RecordVisitor {
+        private int visitCount;
+
+        @Override
+        public boolean visitRecord(long address, byte[] array, int keyLength, int valueLength) {
+            return ++visitCount < MAX_VISIT_COUNT;
+        }
+
+        @Override
+        public EventColumns.Visitor findColumnVisitor() {
+            return columns -> {
+                visitCount += columns.getRowCount();
+                return visitCount < MAX_VISIT_COUNT;
+            };
         }
     }
 

@@ -1,10 +1,12 @@
 package com.nivaro.velocity.storage.history.segment;
 
+import com.nivaro.velocity.processor.format.EventColumns;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.segment.block.Block;
 import com.nivaro.velocity.storage.history.segment.block.BlockSearch;
+import com.nivaro.velocity.storage.history.segment.column.RowBuffer;
 import com.nivaro.velocity.storage.history.segment.dictionary.TextSource;
 import com.nivaro.velocity.storage.history.segment.row.GroupDecoder;
 import com.nivaro.velocity.storage.history.segment.row.KeyProbe;
@@ -50,11 +52,12 @@ final class RecordReader {
             firstPage = BlockSearch.findBlock(context.blocks(), segment.file(), range, fromOffset, Block::sortKey)
                     .pageIndex();
         }
-        boolean needsTexts = visitor.needsTexts();
+        EventColumns.Visitor columnVisitor = visitor.findColumnVisitor();
+        EventColumns columns = new EventColumns(columnVisitor == null ? 0 : RowBuffer.MAX_ROW_COUNT);
         return visitGroups(segment, firstPage, StoreContext.UNLIMITED, (address, group) -> {
             if (group.hasFirstVersions()) {
-                if (!needsTexts) {
-                    group.omitEventTexts();
+                if (columnVisitor != null && group.tryReadColumns(columns)) {
+                    return columnVisitor.visitColumns(columns);
                 }
                 group.prefetchTexts();
                 for (int row = 0; row < group.getRowCount(); row++) {

@@ -1,6 +1,8 @@
 package com.nivaro.velocity.storage.history.segment;
 
+import com.nivaro.velocity.processor.format.EventColumns;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the records of a scan. */
 public interface RecordVisitor {
@@ -11,8 +13,8 @@ public interface RecordVisitor {
      */
     boolean visitRecord(long address, byte[] array, int keyLength, int valueLength) throws IOException;
 
-    /** See {@code RecordScan#needsTexts}. Only a scan of events asks. */
-    default boolean needsTexts() {
-        return true;
+    /** See {@code RecordScan#findColumnVisitor}. Only a scan of events asks. */
+    default EventColumns.@Nullable Visitor findColumnVisitor() {
+        return null;
     }
 }

@@ -81,11 +81,16 @@ class SegmentPropertyTest {
         for (int round = 0; round < 6; round++) {
             RandomRecords.FirstVersion chosen = events.get(random.nextInt(events.size()));
             long fromOffset = round == 0 ? 0 : chosen.offset() + random.nextInt(2);
+            List<RandomRecords.FirstVersion> expected = events.stream()
+                    .filter(event -> event.streamId() == chosen.streamId() && event.offset() >= fromOffset)
+                    .toList();
             assertThat(fixture.scanEvents(chosen.streamId(), fromOffset))
-                    .isEqualTo(events.stream()
-                            .filter(event -> event.streamId() == chosen.streamId() && event.offset() >= fromOffset)
+                    .isEqualTo(expected.stream()
                             .map(RandomRecords.FirstVersion::record)
                             .toList());
+            ColumnScanChecker checker = new ColumnScanChecker(expected, fromOffset);
+            fixture.store.scanEvents(chosen.streamId(), fromOffset, Long.MIN_VALUE, checker);
+            checker.assertComplete();
             assertThat(fixture.listKeyEvents(chosen.streamId(), chosen.primaryKey()))
                     .isEqualTo(events.reversed().stream()
                             .filter(event -> event.streamId() == chosen.streamId()

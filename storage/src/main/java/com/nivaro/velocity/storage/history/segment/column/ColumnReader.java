@@ -65,6 +65,36 @@ public final class ColumnReader {
         return decodeNumber(getValueIndex(row));
     }
 
+    /** Stores the number of each row that has one, and leaves the other elements of {@code target} unchanged. */
+    public void readNumbers(int rowCount, long[] target) {
+        if (hasFlag(ColumnFlags.BYTES)) {
+            throw new MalformedDataException("a column with flags=%s has no numbers".formatted(flags));
+        }
+        if (flags == 0) {
+            for (int row = 0; row < rowCount; row++) {
+                target[row] = base + Bits.getField(array, fieldsOffset, (long) row * width, width);
+            }
+            return;
+        }
+        int storedIndex = -1;
+        for (int row = 0, index = 0; index < valueCount; row++) {
+            if (hasValue(row)) {
+                storedIndex += !hasFlag(ColumnFlags.RUNS) || Bits.isSet(array, runsOffset, index) ? 1 : 0;
+                target[row] = decodeNumber(index++, storedIndex);
+            }
+        }
+    }
+
+    public void readPresence(int rowCount, boolean[] target) {
+        for (int row = 0; row < rowCount; row++) {
+            target[row] = hasValue(row);
+        }
+    }
+
+    public int getValueCount() {
+        return valueCount;
+    }
+
     public void copyBytes(int row, ByteWriter output) {
         requireValue(row, true);
         int index = getValueIndex(row);
@@ -128,7 +158,11 @@ public final class ColumnReader {
     }
 
     private long decodeNumber(int index) {
-        int storedIndex = hasFlag(ColumnFlags.RUNS) ? Bits.countSetBits(array, runsOffset, index + 1) - 1 : index;
+        return decodeNumber(
+                index, hasFlag(ColumnFlags.RUNS) ? Bits.countSetBits(array, runsOffset, index + 1) - 1 : index);
+    }
+
+    private long decodeNumber(int index, int storedIndex) {
         long number = base + Bits.getField(array, fieldsOffset, (long) storedIndex * width, width);
         return hasFlag(ColumnFlags.SEQUENCE) ? number + index : number;
     }

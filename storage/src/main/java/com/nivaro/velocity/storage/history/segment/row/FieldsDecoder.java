@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment.row;
 
+import com.nivaro.velocity.processor.format.EventColumns;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.history.segment.column.ColumnReader;
@@ -33,13 +34,15 @@ final class FieldsDecoder {
         fields = found.toArray(Field[]::new);
     }
 
-    private FieldsDecoder(Field[] fields) {
-        this.fields = fields;
-    }
-
-    FieldsDecoder selectNumbers() {
-        return new FieldsDecoder(
-                Arrays.stream(fields).filter(field -> field.texts == null).toArray(Field[]::new));
+    /** Adds the fields that are not strings to {@code target}. */
+    void readNumbers(EventColumns target) {
+        for (Field field : fields) {
+            if (field.texts == null) {
+                EventColumns.NumberField column = target.addField(field.header >>> 1);
+                field.numbers.readPresence(target.getRowCount(), column.isPresent);
+                field.numbers.readNumbers(target.getRowCount(), column.values);
+            }
+        }
     }
 
     List<TextDecoder> listTexts() {

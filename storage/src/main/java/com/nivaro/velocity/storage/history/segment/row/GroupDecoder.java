@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment.row;
 
+import com.nivaro.velocity.processor.format.EventColumns;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -32,10 +33,9 @@ public final class GroupDecoder {
     private final ColumnReader rawKeys;
     private final TextDecoder ids;
     private final TextDecoder primaryKeys;
-    private FieldsDecoder fields;
+    private final FieldsDecoder fields;
     private final FieldsDecoder mutableFields;
     private @Nullable OutcomeDecoder outcomes;
-    private boolean omitsEventTexts;
 
     private GroupDecoder(RowGroup group, TextSource dictionary) {
         this.group = group;
@@ -112,10 +112,35 @@ public final class GroupDecoder {
         return null;
     }
 
-    /** Makes the rows of events faster to read: their ids and outcomes become empty, and their string fields absent. */
-    public void omitEventTexts() {
-        omitsEventTexts = true;
-        fields = fields.selectNumbers();
+    /** Decodes a group that {@link #hasFirstVersions}, or returns false if a row has an unknown form. */
+    public boolean tryReadColumns(EventColumns target) throws IOException {
+        int rowCount = getRowCount();
+        ColumnReader times = group.getColumn(ColumnIds.TIME);
+        if (!remainders.isAbsent()
+                || offsets.getValueCount() != rowCount
+                || flags.getValueCount() != rowCount
+                || times.getValueCount() + timeLags.getValueCount() != rowCount) {
+            return false;
+        }
+        target.beginGroup(rowCount);
+        times.readNumbers(rowCount, target.times);
+        logTimes.readNumbers(rowCount, target.times);
+        // This array is unused until the offsets are read.
+        long[] lags = target.offsets;
+        Arrays.fill(lags, 0, rowCount, 0);
+        timeLags.readNumbers(rowCount, lags);
+        for (int row = 0; row < rowCount; row++) {
+            target.times[row] -= lags[row];
+        }
+        offsets.readNumbers(rowCount, target.offsets);
+        flags.readNumbers(rowCount, target.flags);
+        fields.readNumbers(target);
+        mutableFields.readNumbers(target);
+        prefetchTexts(primaryKeys, new int[rowCount]);
+        for (int row = 0; row < rowCount; row++) {
+            primaryKeys.copyText(row, dictionary, target.primaryKeys);
+        }
+        return true;
     }
 
     /** Overlaps the dictionary's cache misses before all rows are read. */
@@ -148,11 +173,7 @@ public final class GroupDecoder {
             return;
         }
         output.writeVarLong(header);
-        if (omitsEventTexts) {
-            output.writeByte(0);
-        } else {
-            ids.copyText(row, dictionary, output);
-        }
+        ids.copyText(row, dictionary, output);
         if (kind == RecordLayout.KIND_EVENT || kind == RecordLayout.KIND_ANSWER) {
             primaryKeys.copyText(row, dictionary, output);
         }
@@ -219,9 +240,7 @@ public final class GroupDecoder {
         }
         if ((rowFlags & RecordLayout.FLAG_OUTCOME) != 0) {
             int prefixOffset = SizePrefix.beginContent(output);
-            if (!omitsEventTexts) {
-                writeOutcome(row, true, output);
-            }
+            writeOutcome(row, true, output);
             SizePrefix.endContent(output, prefixOffset);
         }
         fields.writeFields(row, dictionary, output);
