@@ -59,7 +59,9 @@ Neither rejected option was built. A round starts when the records have doubled.
 a test with 22,500 keys then ended with 172,500 records. The limit now doubles only what the round has retained. A lookup that spans the drop of a
 rewritten segment could miss both copies, so it repeats if a counter has changed.
 
-Key state has no cache. RocksDB's block cache served active keys from memory; now each one that has state and is in no recent checkpoint costs two reads. This has not been measured.
+A key that has state and is in no recent checkpoint costs two reads, and a burst of guarded appends paid them for each append. A direct-mapped cache of 2,048 records per
+partition now serves the repetitions. Invalidating single keys would race with a lookup that has read the old value and not yet stored it, so each commit replaces the whole cache,
+and a lookup takes its cache before its index. It cannot help cards that recur hours apart. Its hit rate was not measured on a node.
 
 ### Backups identify growing files by a running hash
 

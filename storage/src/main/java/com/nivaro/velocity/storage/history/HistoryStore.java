@@ -26,6 +26,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -55,6 +56,9 @@ public final class HistoryStore implements AutoCloseable {
     private final KeyStateCompaction compaction;
     private volatile HistoryState state;
     private volatile boolean isClosed;
+
+    /** Replaced after the index is published, so a lookup that reads this first fills it only from that state or a later one. */
+    private volatile KeyStateCache keyStateCache = new KeyStateCache();
 
     /** Rises before a segment is dropped whose records have moved. A lookup that spans this may have missed both copies. */
     private final AtomicLong relocationCount = new AtomicLong();
@@ -91,7 +95,27 @@ public final class HistoryStore implements AutoCloseable {
 
     /** Returns the value of each key, or null where it is absent. */
     public List<byte @Nullable []> readRecords(List<byte[]> keys) throws IOException {
+        KeyStateCache cache = keyStateCache;
+        byte[] @Nullable [] values = new byte[keys.size()][];
+        List<byte[]> uncachedKeys = new ArrayList<>(keys.size());
+        for (int i = 0; i < values.length; i++) {
+            values[i] = cache.findValue(keys.get(i));
+            if (values[i] == null) {
+                uncachedKeys.add(keys.get(i));
+            }
+        }
+        Iterator<byte @Nullable []> storedValues =
+                readStoredRecords(uncachedKeys).iterator();
+        for (int i = 0; i < values.length; i++) {
+            if (values[i] == null) {
+                values[i] = storedValues.next();
+                cache.putValue(keys.get(i), values[i]);
+            }
+        }
+        return Arrays.asList(values);
+    }
 
+    private List<byte @Nullable []> readStoredRecords(List<byte[]> keys) throws IOException {
         while (true) {
             long startCount = relocationCount.get();
             List<byte @Nullable []> values = new ArrayList<>(keys.size());
@@ -270,6 +294,7 @@ public final class HistoryStore implements AutoCloseable {
         segments.publish(nextSegments);
         state = next;
         index.publish(next.index());
+        keyStateCache = new KeyStateCache();
     }
 
     private static void addGeneration(RecordGeneration records, SegmentAppender appender) throws IOException {
