@@ -27,6 +27,7 @@ import com.nivaro.velocity.storage.history.segment.block.SegmentPageTarget;
 import com.nivaro.velocity.storage.wal.WalRecoveryTarget;
 import com.sun.management.ThreadMXBean;
 import java.io.IOException;
+import java.lang.management.ClassLoadingMXBean;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,6 +62,7 @@ public final class FuzzTargets {
 
     private static final long MAX_ALLOCATED_BYTES = 64 << 20;
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    private static final ClassLoadingMXBean CLASSES = ManagementFactory.getClassLoadingMXBean();
 
     private static FuzzTarget fuzzedTarget;
 
@@ -74,16 +76,19 @@ public final class FuzzTargets {
         for (int index = 0; index < seeds.size(); index++) {
             Files.write(corpusDirectory.resolve("seed-" + index), seeds.get(index));
         }
-        // Jazzer instruments a class on the thread that loads it, which would count against an input's allocation
-        // limit.
-        // The seeds run again from the corpus, under that limit.
-        for (byte[] seed : seeds) {
-            fuzzedTarget.runInput(seed);
-        }
     }
 
+    /**
+     * Jazzer instruments a class on the thread that loads it, which allocates megabytes. Any input can load classes,
+     * also by triggering a JIT compilation. An input that has done so and is over the limit is measured again.
+     */
     public static void fuzzerTestOneInput(byte[] input) throws IOException {
-        runWithAllocationLimit(fuzzedTarget, input);
+        long classCount = CLASSES.getTotalLoadedClassCount();
+        long allocatedBytes = measureAllocatedBytes(fuzzedTarget, input);
+        if (allocatedBytes >= MAX_ALLOCATED_BYTES && CLASSES.getTotalLoadedClassCount() > classCount) {
+            allocatedBytes = measureAllocatedBytes(fuzzedTarget, input);
+        }
+        assertWithinLimit(allocatedBytes);
     }
 
     static FuzzTarget createTarget(String name, Path directory) throws IOException {
@@ -116,10 +121,16 @@ public final class FuzzTargets {
     }
 
     static void runWithAllocationLimit(FuzzTarget target, byte[] input) throws IOException {
+        assertWithinLimit(measureAllocatedBytes(target, input));
+    }
+
+    private static long measureAllocatedBytes(FuzzTarget target, byte[] input) throws IOException {
         long startBytes = THREADS.getCurrentThreadAllocatedBytes();
         target.runInput(input);
-        assertThat(THREADS.getCurrentThreadAllocatedBytes() - startBytes)
-                .as("bytes allocated for one input")
-                .isLessThan(MAX_ALLOCATED_BYTES);
+        return THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+    }
+
+    private static void assertWithinLimit(long allocatedBytes) {
+        assertThat(allocatedBytes).as("bytes allocated for one input").isLessThan(MAX_ALLOCATED_BYTES);
     }
 }
