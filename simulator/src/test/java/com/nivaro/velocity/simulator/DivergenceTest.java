@@ -2,6 +2,9 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.engine.host.EngineOptions;
+import com.nivaro.velocity.raft.context.RaftOptions;
+import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
@@ -9,6 +12,7 @@ import com.nivaro.velocity.simulator.history.Response.Aggregates;
 import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -17,6 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 class DivergenceTest {
     /** More than the interval between digest commands, and the time that a replica waits for a confirmation. */
     private static final long DETECTION_MILLIS = 7_000;
+
+    /** The first periodic checkpoint is due at a random time, and a restart after it no longer replays the whole log. */
+    private static final ClusterSettings NO_PERIODIC_CHECKPOINTS = new ClusterSettings(
+            3,
+            1,
+            Integer.MAX_VALUE,
+            RaftOptions.DEFAULTS,
+            EngineOptions.DEFAULTS.withCheckpointIntervalNanos(TimeUnit.DAYS.toNanos(365)));
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -56,7 +68,7 @@ class DivergenceTest {
 
     @Test
     void restartsFollowersWhoseLogsHoldTheDigestsOfADivergedOwner() {
-        try (Scenario scenario = new Scenario()) {
+        try (Scenario scenario = new Scenario(NO_PERIODIC_CHECKPOINTS, _ -> {})) {
             scenario.cluster.getDivergences().injectDivergence(1, 0);
             scenario.cluster.getNode(3).kill();
             appendAcrossTwoDigestCommands(scenario);
@@ -65,6 +77,7 @@ class DivergenceTest {
             scenario.cluster.getNodes().forEach(SimulatedNode::start);
             scenario.runForMillis(DETECTION_MILLIS);
 
+            assertThat(scenario.cluster.getEventCounts()).doesNotContainKey("checkpoint_transfers");
             assertServing(scenario, 1);
         }
     }
