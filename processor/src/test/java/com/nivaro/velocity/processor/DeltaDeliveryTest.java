@@ -3,12 +3,14 @@ package com.nivaro.velocity.processor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
+import com.nivaro.velocity.processor.delta.RunEntry;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
@@ -52,15 +54,22 @@ class DeltaDeliveryTest {
     @Test
     void neverSplitsTheDeltasOfOneCommand() {
         appendEvents(200, Map.of("merchant", "m", "device", "d"));
-        long previousSequence = 2;
-        for (int maxBytes = 1; maxBytes < 4000; maxBytes += 7) {
-            DeltaBatchHeader header = DeltaBatchHeader.read(new ByteReader(writeBatch(0, maxBytes)));
-            assertThat(header.lastSequence()).isEven().isGreaterThanOrEqualTo(previousSequence);
-            assertThat(header.lastSequence() == 2 || writeBatch(0, maxBytes).length <= maxBytes)
-                    .isTrue();
-            previousSequence = header.lastSequence();
+        // A batch takes every run whose outbox entry ends within maxBytes, and at least one.
+        ByteReader entries = replica.getState().getOutbox().takeNewRuns(new ByteReader());
+        List<Integer> entryEndOffsets = new ArrayList<>();
+        while (entries.hasRemaining()) {
+            new RunEntry().read(entries);
+            entryEndOffsets.add(entries.getOffset());
         }
-        assertThat(previousSequence).isGreaterThan(100);
+        assertThat(entryEndOffsets).hasSize(200);
+        int runCount = 1;
+        for (int maxBytes = 1; runCount < 200; maxBytes++) {
+            runCount += entryEndOffsets.get(runCount) == maxBytes ? 1 : 0;
+            byte[] batch = writeBatch(0, maxBytes);
+            assertThat(DeltaBatchHeader.read(new ByteReader(batch)))
+                    .isEqualTo(new DeltaBatchHeader(0, 0, 0, 2L * runCount, 1));
+            assertThat(batch.length).isLessThanOrEqualTo(Math.max(maxBytes, entryEndOffsets.getFirst()));
+        }
     }
 
     @Test
