@@ -23,12 +23,12 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gives each shard a CPU of its own, and lets the threads that requests wait for preempt background work on the other
- * CPUs. It finds threads by name, because the JVM and RocksDB start theirs on demand. Linux only; not thread-safe.
+ * CPUs. It finds threads by name, because the JVM and the thread pools start theirs on demand. Linux only; not thread-safe.
  */
 public final class ThreadPinner {
     private static final Logger LOGGER = LoggerFactory.getLogger(ThreadPinner.class);
 
-    /** Checkpoints, compaction and the collector together need more than one CPU at high rates. */
+    /** Checkpoints, merges and the collector together need more than one CPU at high rates. */
     private static final int MIN_OTHER_CPU_COUNT = 2;
 
     private static final int MASK_WORD_COUNT = 16;
