@@ -47,6 +47,9 @@ final class RefundChecker {
     /** Returns the total of the charge's approved refunds after this one. */
     private long checkOutcome(int row, long refundedBefore) {
         RefundOutcome outcome = refunds.getOutcome(row);
+        if (outcome.verdict() == Verdict.EVENT_EXPIRED) {
+            return refundedBefore;
+        }
         boolean isRefundable =
                 AnswerRules.isRefundable(refunds.getChargeAmount(row), refundedBefore, refunds.getAmount(row));
         boolean isApproved = outcome.verdict() == Verdict.APPROVED;

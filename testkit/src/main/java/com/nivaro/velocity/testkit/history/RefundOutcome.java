@@ -16,6 +16,8 @@ public record RefundOutcome(Position position, Verdict verdict, long refunded, l
         APPROVED,
         EXCEEDS_REFUNDABLE_AMOUNT,
         EVENT_NOT_FOUND,
+        /** The reason {@code event_not_found}, at a log time at which the charge can have passed its retention. */
+        EVENT_EXPIRED,
         OTHER_REASON
     }
 }

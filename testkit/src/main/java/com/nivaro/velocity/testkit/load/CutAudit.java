@@ -146,7 +146,7 @@ public final class CutAudit implements AutoCloseable {
                         .add(ViolationKind.OUTCOME_FEED, () -> "the %s found %s".formatted(describeRequest(), result));
             } else if (result.isPresent()) {
                 refunds.recordOutcome(
-                        row, PaymentsSchema.toRefundOutcome(result.get()), /* replayed= */ true, receivedNanos);
+                        row, Refund.toOutcome(context, row, result.get()), /* replayed= */ true, receivedNanos);
             }
         }
 

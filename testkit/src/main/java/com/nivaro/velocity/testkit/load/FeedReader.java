@@ -42,7 +42,7 @@ final class FeedReader extends Request<OutcomePage> {
         for (DecisionResult result : page.outcomes()) {
             int row = context.keys().findRefundRow(result.idempotencyKey());
             if (row != KeySpace.NO_ROW) {
-                recorder.accept(PaymentsSchema.toRefundOutcome(result), row);
+                recorder.accept(Refund.toOutcome(context, row, result), row);
             }
         }
         cursor = page.cursor();

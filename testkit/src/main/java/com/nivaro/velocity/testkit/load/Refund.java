@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.testkit.history.RefundOutcome;
 import com.nivaro.velocity.testkit.history.RefundTable;
 import com.nivaro.velocity.testkit.workload.KeySpace;
 import com.nivaro.velocity.testkit.workload.PaymentsSchema;
@@ -19,6 +20,13 @@ final class Refund extends Request<DecisionResult> {
         super(context);
         this.refunds = context.history().getRefunds();
         this.row = row;
+    }
+
+    /** An outage can delay a refund until its charge has expired. */
+    static RefundOutcome toOutcome(RunContext context, int row, DecisionResult result) {
+        RefundTable refunds = context.history().getRefunds();
+        return PaymentsSchema.toRefundOutcome(
+                result, timeMillis -> context.retention().isRetained(refunds.getEventIndex(row), timeMillis));
     }
 
     @Override
@@ -46,7 +54,7 @@ final class Refund extends Request<DecisionResult> {
 
     @Override
     void recordAnswer(DecisionResult result, long sentNanos, long receivedNanos) {
-        refunds.recordOutcome(row, PaymentsSchema.toRefundOutcome(result), result.replayed(), receivedNanos);
+        refunds.recordOutcome(row, toOutcome(context, row, result), result.replayed(), receivedNanos);
         Transaction charge = context.transactions().createTransaction(refunds.getEventIndex(row));
         if (context.keys().isVerifiedCard(charge.card())) {
             context.latestAnswers().setAnswer(false, charge.card(), result);

@@ -7,6 +7,7 @@ import com.nivaro.velocity.testkit.history.RefundOutcome.Verdict;
 import com.nivaro.velocity.testkit.history.StoredEvent;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +38,14 @@ public final class PaymentsSchema {
         return streamStart.replaceFirst("$0$1retention: %ss\n".formatted(Math.ceilDiv(retention.toMillis(), 1000)));
     }
 
-    public static RefundOutcome toRefundOutcome(DecisionResult result) {
+    /** {@code isChargeRetained} tells whether the charge is certainly retained at a log time. */
+    public static RefundOutcome toRefundOutcome(DecisionResult result, LongPredicate isChargeRetained) {
         Verdict verdict = result.approved()
                 ? Verdict.APPROVED
                 : switch (result.reason()) {
                     case "exceeds_refundable_amount" -> Verdict.EXCEEDS_REFUNDABLE_AMOUNT;
-                    case "event_not_found" -> Verdict.EVENT_NOT_FOUND;
+                    case "event_not_found" ->
+                        isChargeRetained.test(result.time()) ? Verdict.EVENT_NOT_FOUND : Verdict.EVENT_EXPIRED;
                     default -> Verdict.OTHER_REASON;
                 };
         return new RefundOutcome(

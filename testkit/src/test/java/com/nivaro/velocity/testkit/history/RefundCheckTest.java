@@ -80,6 +80,13 @@ class RefundCheckTest extends HistoryFixture {
     }
 
     @Test
+    void acceptsRefundThatIsDecidedAfterItsChargeHasExpired() {
+        decideRefund(30, createOutcome(10, APPROVED, 30));
+        decideRefund(30, createOutcome(11, Verdict.EVENT_EXPIRED, RefundOutcome.NOT_REPORTED));
+        assertViolations();
+    }
+
+    @Test
     void reportsWrongTotalInAnAnswer() {
         decideRefund(30, createOutcome(10, APPROVED, 60));
         assertViolations(WRONG_REFUNDED);

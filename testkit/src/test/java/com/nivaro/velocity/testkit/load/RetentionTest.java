@@ -2,9 +2,14 @@ package com.nivaro.velocity.testkit.load;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.testkit.history.RefundOutcome.Verdict;
+import com.nivaro.velocity.testkit.workload.PaymentsSchema;
 import com.nivaro.velocity.testkit.workload.RunClock;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 
 /** Each of two senders has 100 transactions per second, whose times are up to 5 s old. */
@@ -42,6 +47,36 @@ class RetentionTest {
 
         assertThat(retention.findFirstRefundableSequence(1, 10 * SECOND)).isZero();
         assertThat(retention.findFirstRefundableSequence(1, 50 * SECOND)).isEqualTo(3700);
+    }
+
+    @Test
+    void excusesAMissingChargeOnlyFromTheTimeAtWhichItCanExpire() {
+        assertThat(classifyMissingCharge("30s", 34_999)).isEqualTo(Verdict.EVENT_NOT_FOUND);
+        assertThat(classifyMissingCharge("30s", 35_000)).isEqualTo(Verdict.EVENT_EXPIRED);
+        assertThat(classifyMissingCharge("0s", 35_000)).isEqualTo(Verdict.EVENT_NOT_FOUND);
+    }
+
+    /** The charge is the first of the tenth second. */
+    private static Verdict classifyMissingCharge(String retention, long elapsedMillis) {
+        UUID id = new UUID(0, 0);
+        DecisionResult result = new DecisionResult(
+                false,
+                "event_not_found",
+                id,
+                false,
+                Map.of(),
+                Map.of(),
+                new Position(0, 1, 1),
+                ORIGIN_MILLIS + elapsedMillis,
+                "refund",
+                "r1",
+                "card",
+                "e1",
+                Map.of(),
+                id);
+        return PaymentsSchema.toRefundOutcome(
+                        result, timeMillis -> createRetention(retention).isRetained(2 * 1000, timeMillis))
+                .verdict();
     }
 
     @Test
