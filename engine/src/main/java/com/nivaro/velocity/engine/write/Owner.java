@@ -53,7 +53,8 @@ public final class Owner {
         proposer = new EntryProposer(raft, context.clock(), state, nowNanos);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
-        nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
+        // A pending version can wait for log time to advance, which a change of owner must not postpone.
+        nextDigestNanos = state.getSchema().isPending() ? nowNanos : nowNanos + DIGEST_INTERVAL_NANOS;
         digestOffset = state.getOffset();
         if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
             // This command precedes all others of the timeline. Tokens of lost writes wait until it moves the offset.
