@@ -14,12 +14,15 @@ class PendingVersionTest {
     @Test
     void advancesTheLogTimeOfAnIdlePartitionAfterAFailover() {
         ClusterSettings settings =
-                new ClusterSettings(2, 1, 5, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS).withNodeCounts(6, 6);
+                new ClusterSettings(2, 1, 5, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS).withNodeCounts(3, 6);
         try (Scenario scenario = new Scenario(settings, _ -> {})) {
             List<SimulatedNode> stoppedNodes = scenario.cluster.getNodes().subList(3, 6);
+            stoppedNodes.forEach(node -> scenario.moveReplica(1, node.getId()));
+            scenario.runForMillis(5_000);
             stoppedNodes.forEach(SimulatedNode::kill);
             scenario.cluster.getSchemas().commitVersion(false);
             scenario.runForMillis(2_000);
+            assertThat(scenario.cluster.getEventCounts()).doesNotContainKey("schema_switches");
             long offset = getOwnerOffset(scenario);
 
             SimulatedNode owner = scenario.cluster.findOwner(0);
