@@ -186,3 +186,25 @@ With [local answers](local-answers.md), background work on both spare CPUs and 2
 
 With `8199399` twice and `d721806` once, Velocity held 450,000/s in every round (p99.9 16.4, 14.0 and 12.5 ms), and Hazelcast under 150,000, 150,000 and 175,000/s. The
 [current rounds](../docs/performance.md#peers) ran on a busier host, where both held less.
+
+## Aeron Cluster
+
+A standalone trial showed that a service on Aeron Cluster is the fastest peer, so it became a system of `compare`. The service and
+the settings are those of the trial's fastest runs. That trial rejected unbatched requests, Aeron's default MTU and receiver window, backoff idling,
+dedicated driver threads and further shards; none of them was tried again.
+
+- **Class path.** `aeron-all` contains its own Agrona, and `compare` starts Velocity's nodes from its own class path. The separate `aeron-cluster`
+  artifact, which would share Velocity's Agrona, could not be resolved. The jar therefore has a directory of its own, and only Aeron's processes load it.
+- **Snapshots** are requested during the measured traffic, and not after the last step as in the trial, so that the stall is in the row's latencies.
+  The generator gave up 34 s after a step, which a snapshot of a full window outlasts. Raising `timeout` was rejected, because a refused request is
+  recorded with that latency. A peer's run now waits 5 minutes for its last answers.
+- **Clients** stay at two per zone, and may use any CPU of the generator. One per sender, on the sender's CPU as for Velocity, would double the number of batches. It is untried.
+
+These checks ran on a loaded machine at 100,000/s or less, so they give no performance figure. No answer was wrong in any of them.
+
+| Check | Result |
+|---|---|
+| `strace` delays each `fdatasync` by 300 ms on one member, for each member | The median latency rose above 300 ms for one member, evidently the leader, and did not change for the other two |
+| The same on each pair of members | It rose above 300 ms for all three pairs, so an answer needs the leader's sync and one follower's |
+| A snapshot under traffic, with one and with two shards | Answers stopped until it was written |
+| A snapshot that delayed syncs lengthened to 45 s | The sessions survived, and the run completed |

@@ -9,6 +9,13 @@
   </parent>
   <artifactId>velocity-peers</artifactId>
   <dependencies>
+    <!-- Contains another version of Agrona, so it precedes Velocity's jars, and only in Aeron's own processes. -->
+    <dependency>
+      <groupId>io.aeron</groupId>
+      <artifactId>aeron-all</artifactId>
+      <version>1.49.3</version>
+      <scope>provided</scope>
+    </dependency>
     <dependency>
       <groupId>com.nivaro.velocity</groupId>
       <artifactId>velocity-cli</artifactId>
@@ -66,6 +73,16 @@
                   <includeScope>runtime</includeScope>
                   <excludeGroupIds>com.nivaro.velocity</excludeGroupIds>
                   <outputDirectory>${velocity.jars}</outputDirectory>
+                </configuration>
+              </execution>
+              <execution>
+                <id>copy-aeron</id>
+                <goals>
+                  <goal>copy-dependencies</goal>
+                </goals>
+                <configuration>
+                  <includeArtifactIds>aeron-all</includeArtifactIds>
+                  <outputDirectory>${velocity.jars}/aeron</outputDirectory>
                 </configuration>
               </execution>
             </executions>

@@ -91,6 +91,7 @@ public final class CompareCommand implements Callable<Integer> {
             options.createPrimingWorkload(system, 1);
             options.createWorkloads(system, 1);
         }
+        options.checkSnapshotDelay();
         if (!ZoneLab.isRoot()) {
             throw new IllegalStateException("the zone lab needs root");
         }
@@ -111,6 +112,12 @@ public final class CompareCommand implements Callable<Integer> {
         return file;
     }
 
+    /** Aeron's jar contains another version of Agrona, which Velocity's nodes must not load. */
+    private static String getClassPath(SystemName system) {
+        String classPath = System.getProperty("java.class.path");
+        return system == SystemName.AERON ? System.getProperty("aeron.class.path") + ":" + classPath : classPath;
+    }
+
     /** Returns whether the run ended without a failure. */
     private boolean runSystem(SystemName system, int round, Path resultFile) throws IOException, InterruptedException {
         Path homeDirectory = Installation.findInstallation().homeDirectory();
@@ -123,6 +130,7 @@ public final class CompareCommand implements Callable<Integer> {
                         "-XX:SoftMaxHeapSize=2g",
                         "-Dorg.slf4j.simpleLogger.defaultLogLevel=error",
                         "-Dvelocity.home=" + homeDirectory),
+                getClassPath(system),
                 SystemRun.class.getName()));
         command.addAll(List.of(system.toString(), Integer.toString(round), resultFile.toString()));
         command.addAll(arguments);

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -34,6 +35,15 @@ final class CompareOptions {
             paramLabel = "N",
             description = "Stop a system after N consecutive misses (default: 2).")
     int maxMissCount = 2;
+
+    // Shows the stall of a snapshot, without which Aeron can never truncate its log.
+    // Off by default: the stall makes every step miss the limit. Turn on for one rate, in a run of its own.
+    // Journal entry: journal/peers.md, "Aeron Cluster".
+    @Option(
+            names = "--snapshot-at",
+            paramLabel = "3s",
+            description = "Aeron takes a snapshot this long into the measured time at each rate.")
+    private @Nullable String snapshotDelay;
 
     @Option(names = "--set", paramLabel = "NAME=VALUE", description = "Any parameter of workloads/peak.yaml.")
     private Map<String, String> workloadOverrides = new HashMap<>();
@@ -65,6 +75,26 @@ final class CompareOptions {
 
     Duration getZoneRoundTrip() {
         return Durations.parseDuration(zoneRoundTrip);
+    }
+
+    /** Returns the time of the snapshot within each measured interval, if {@code system} takes one. */
+    Optional<Duration> findSnapshotDelay(SystemName system) {
+        return Optional.ofNullable(system == SystemName.AERON ? snapshotDelay : null)
+                .map(Durations::parseDuration);
+    }
+
+    /** Throws if {@code --snapshot-at} is given but no measured interval would contain a snapshot. */
+    void checkSnapshotDelay() {
+        findSnapshotDelay(SystemName.AERON).ifPresent(delay -> {
+            if (!systems.contains(SystemName.AERON)) {
+                throw new IllegalArgumentException("snapshot-at needs aeron, but systems=" + systems);
+            }
+            Settings settings = getSettings(SystemName.AERON);
+            if (delay.compareTo(settings.getDuration("duration")) >= 0) {
+                throw new IllegalArgumentException("snapshot-at=%s must be less than duration=%s"
+                        .formatted(snapshotDelay, settings.getText("duration")));
+            }
+        });
     }
 
     Path getDataDirectory() {

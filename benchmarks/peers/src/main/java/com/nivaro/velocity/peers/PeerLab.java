@@ -24,8 +24,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
 
-/** A zone lab, a temporary directory and a peer's server processes, which are all removed when the JVM shuts down. */
+/** A zone lab, temporary directories and a peer's server processes, which are all removed when the JVM shuts down. */
 public final class PeerLab {
     private static final Duration START_TIMEOUT = Duration.ofMinutes(2);
 
@@ -35,6 +36,7 @@ public final class PeerLab {
     private final ZoneLab lab;
     private final CpuSet senderCpus;
     private final Map<String, DetachedProcess> serversByName = new LinkedHashMap<>();
+    private @Nullable Path memoryDirectory;
 
     /** Pins this process to the CPUs that neither a zone nor the delay line has. */
     PeerLab(CompareOptions options) {
@@ -65,6 +67,10 @@ public final class PeerLab {
         return lab.getTopology().getNodeAddress(zone);
     }
 
+    public String getClientHost(String zone) {
+        return lab.getTopology().getClientAddress(zone);
+    }
+
     /** Returns {@code host:port} for every zone. */
     public List<String> getAddresses(int port) {
         return ZONES.stream().map(zone -> getHost(zone) + ":" + port).toList();
@@ -74,6 +80,18 @@ public final class PeerLab {
     public Path getServerDirectory(String name) {
         try {
             return Files.createDirectories(directory.resolve(name));
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
+        }
+    }
+
+    /** Creates a directory in shared memory on the first call. */
+    public synchronized Path getMemoryDirectory() {
+        try {
+            if (memoryDirectory == null) {
+                memoryDirectory = Files.createTempDirectory(Path.of("/dev/shm"), "velocity-peer-");
+            }
+            return memoryDirectory;
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
@@ -158,5 +176,8 @@ public final class PeerLab {
             lab.stopLab();
         }
         Directories.deleteTree(directory);
+        if (memoryDirectory != null) {
+            Directories.deleteTree(memoryDirectory);
+        }
     }
 }

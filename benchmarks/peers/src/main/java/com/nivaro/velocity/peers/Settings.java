@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** One system's entries of {@code compare.properties}, with the overrides from the command line. */
@@ -45,6 +46,14 @@ public final class Settings {
 
     public String getText(String name) {
         return Objects.requireNonNull(properties.getProperty(system + "." + name), name);
+    }
+
+    /** Returns all entries of this system, by their names without its prefix. */
+    public Map<String, String> getValues() {
+        String prefix = system + ".";
+        return properties.stringPropertyNames().stream()
+                .filter(name -> name.startsWith(prefix))
+                .collect(Collectors.toMap(name -> name.substring(prefix.length()), properties::getProperty));
     }
 
     /** Splits the value at spaces and commas. */

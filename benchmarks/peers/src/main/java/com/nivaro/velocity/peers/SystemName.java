@@ -5,6 +5,7 @@ import java.util.Locale;
 /** The systems that can be compared. */
 enum SystemName {
     VELOCITY,
+    AERON,
     HAZELCAST,
     VALKEY,
     KAFKA;

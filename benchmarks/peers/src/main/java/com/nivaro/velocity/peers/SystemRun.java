@@ -1,5 +1,6 @@
 package com.nivaro.velocity.peers;
 
+import com.nivaro.velocity.peers.aeron.AeronPeer;
 import com.nivaro.velocity.peers.hazelcast.HazelcastPeer;
 import com.nivaro.velocity.peers.kafka.KafkaPeer;
 import com.nivaro.velocity.peers.valkey.ValkeyPeer;
@@ -8,7 +9,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -42,6 +45,7 @@ final class SystemRun implements Callable<Integer> {
                 > 0) {
             throw new IllegalStateException(system + " gave wrong answers during priming");
         }
+        options.findSnapshotDelay(system).ifPresent(deployment::enableSnapshots);
         int missCount = 0;
         for (Workload workload : options.createWorkloads(system, round)) {
             System.out.printf("%s, round %s: offering %.0f authorizations/s%n", system, round, workload.rate());
@@ -55,14 +59,22 @@ final class SystemRun implements Callable<Integer> {
         return ExitCode.OK;
     }
 
-    private Deployment startDeployment() {
+    private Deployment startDeployment() throws IOException {
         Settings settings = options.getSettings(system);
         return switch (system) {
             case VELOCITY -> new VelocityDeployment(options);
+            case AERON -> new PeerDeployment(options, new AeronPeer(settings, createAllWorkloads()));
             case HAZELCAST -> new PeerDeployment(options, new HazelcastPeer(settings));
             case VALKEY -> new PeerDeployment(options, new ValkeyPeer(settings));
             case KAFKA -> new PeerDeployment(options, new KafkaPeer(settings));
         };
+    }
+
+    private List<Workload> createAllWorkloads() {
+        return Stream.concat(
+                        Stream.of(options.createPrimingWorkload(system, round)),
+                        options.createWorkloads(system, round).stream())
+                .toList();
     }
 
     private StepResult runStep(Deployment deployment, Workload workload) throws InterruptedException {

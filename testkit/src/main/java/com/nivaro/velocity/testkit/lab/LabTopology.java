@@ -49,7 +49,7 @@ public record LabTopology(int labId) {
         return formatAddress(zone, NODE_ROLE);
     }
 
-    String getClientAddress(String zone) {
+    public String getClientAddress(String zone) {
         return formatAddress(zone, CLIENT_ROLE);
     }
 

@@ -8,6 +8,7 @@ import com.nivaro.velocity.testkit.report.ZoneMetrics;
 import com.nivaro.velocity.testkit.workload.RunClock;
 import com.nivaro.velocity.testkit.workload.Workload;
 import java.io.PrintStream;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -22,7 +23,7 @@ public final class ProgressMonitor {
     private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     /** How long after its timeout the client may take to complete a request. */
-    private static final long COMPLETION_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(30);
+    private static final Duration COMPLETION_MARGIN = Duration.ofSeconds(30);
 
     private final Workload workload;
     private final RunClock clock;
@@ -47,13 +48,18 @@ public final class ProgressMonitor {
         this.lineSuffix = lineSuffix;
     }
 
+    void monitorTraffic(BooleanSupplier isSendingDone, Runnable housekeeping) throws InterruptedException {
+        monitorTraffic(isSendingDone, housekeeping, COMPLETION_MARGIN);
+    }
+
     /**
      * Runs until sending has ended and no request is pending, and calls {@code housekeeping} about every 20 ms. Throws if
-     * the client never completes a request.
+     * a request is pending {@code completionMargin} after its timeout.
      */
-    public void monitorTraffic(BooleanSupplier isSendingDone, Runnable housekeeping) throws InterruptedException {
+    public void monitorTraffic(BooleanSupplier isSendingDone, Runnable housekeeping, Duration completionMargin)
+            throws InterruptedException {
         long startNanos = workload.getMeasurementStartNanos();
-        long deadlineNanos = workload.getEndNanos() + 2 * workload.timeout().toNanos() + COMPLETION_MARGIN_NANOS;
+        long deadlineNanos = workload.getEndNanos() + 2 * workload.timeout().toNanos() + completionMargin.toNanos();
         int second = (int) Math.floorDiv(-startNanos, SECOND_NANOS);
         while (!isSendingDone.getAsBoolean() || getPendingCount() > 0) {
             housekeeping.run();

@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * {@link LoadRun} does. Requests have no timeout, so a slow answer is late but does not fail.
  */
 public final class PeerRun {
+    /** How long a run waits for its last answers. A peer's snapshot can stop them for over a minute. */
+    public static final Duration COMPLETION_MARGIN = Duration.ofMinutes(5);
+
     /** A peer may expire a charge this much too early, because of its event time and of 10 s buckets. */
     private static final Duration EXPIRY_MARGIN = Duration.ofSeconds(10);
 
@@ -145,7 +148,7 @@ public final class PeerRun {
     private void monitorTraffic(CompletableFuture<Void> sending) {
         try {
             new ProgressMonitor(workload, clock, metricsBySender, progress, _ -> "")
-                    .monitorTraffic(sending::isDone, () -> {});
+                    .monitorTraffic(sending::isDone, () -> {}, COMPLETION_MARGIN);
         } catch (InterruptedException exception) {
             throw new IllegalStateException("the progress monitor was interrupted", exception);
         }
