@@ -110,11 +110,11 @@ public final class SegmentStore implements Closeable {
         context.dictionaries().releaseIdleTexts();
     }
 
-    /** Reads the dictionaries that the next append would read. Until then, a lookup reads its few texts from the files. */
+    /** Reads the dictionaries that an append would read, until they exceed their bound. Until then, a lookup reads its few texts from the files. */
     public void loadDictionaries(Pacer pacer) throws IOException {
         try (var draft = new StateDraft(context, prepared, pacer)) {
             for (DictionaryState dictionary : prepared.dictionaries()) {
-                if (!dictionary.isRetired()) {
+                if (!dictionary.isRetired() && !context.dictionaries().exceedsBound()) {
                     draft.loadDictionary(dictionary.getId());
                 }
             }
@@ -155,7 +155,7 @@ public final class SegmentStore implements Closeable {
                 return;
             }
         }
-        context.dictionaries().releaseScannedTexts();
+        context.dictionaries().releaseRetiredTexts();
     }
 
     /** Visits every version of every record of a segment, by rising address. */

@@ -190,6 +190,37 @@ class SegmentStoreTest {
     }
 
     @Test
+    void keepsTheTextsOfAScanForLookupsAndForTheNextAppend() throws IOException {
+        fixture.appendRecords(events.createEvents(20_000, 0, 20_000, 1));
+        fixture.reopenStore();
+        fixture.store.loadDictionaries(SegmentFixture.PACER);
+        long loadReadCount = fixture.store.getReadCount();
+        long dictionaryBytes = fixture.store.getDictionaryBytes();
+        fixture.reopenStore();
+        fixture.scanEvents(0, 0);
+
+        long readCount = fixture.store.getReadCount();
+        fixture.assertValues(100);
+        assertThat(fixture.store.getReadCount() - readCount).isLessThanOrEqualTo(100);
+
+        readCount = fixture.store.getReadCount();
+        fixture.store.loadDictionaries(SegmentFixture.PACER);
+        assertThat(fixture.store.getReadCount() - readCount).isLessThan(loadReadCount);
+        assertThat(fixture.store.getDictionaryBytes()).isEqualTo(dictionaryBytes);
+
+        // The entries of an append that is never committed must not reach the next one.
+        try (var appender =
+                fixture.store.beginAppend(0, SegmentFixture.createSink((_, _) -> {}), SegmentFixture.PACER)) {
+            SegmentFixture.addRecords(appender, events.createEvents(5000, 30_000, 5000, 1));
+        }
+        fixture.appendRecords(events.createEvents(5000, 15_000, 10_000, 1));
+        assertThat(fixture.store.getState().dictionaries().getFirst().entryCount())
+                .isLessThan(21_000);
+        assertThat(fixture.listKeyEvents(0, TestEvents.encodeUuid(15_000))).hasSize(2);
+        fixture.assertValues(100);
+    }
+
+    @Test
     void listsAKeyAcrossADroppedSegment() throws IOException {
         List<TestRecord> expected = new ArrayList<>();
         for (long time : new long[] {9, 1, 9}) {

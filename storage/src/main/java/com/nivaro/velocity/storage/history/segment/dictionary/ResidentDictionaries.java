@@ -22,7 +22,7 @@ public final class ResidentDictionaries implements AutoCloseable {
         int[] loadHeads(Pacer pacer) throws IOException;
     }
 
-    private record ScannedTexts(long dictionaryId, long salt, EntryArena arena) {}
+    private record ScannedTexts(long dictionaryId, long salt, boolean isRetired, EntryArena arena) {}
 
     /** Under a tiny bound, streams would otherwise evict each other in every checkpoint, and each time seal a segment. */
     private static final int MIN_EVICTED_BYTES = 1 << 20;
@@ -43,10 +43,14 @@ public final class ResidentDictionaries implements AutoCloseable {
         return dictionariesById.get(id);
     }
 
-    /** Reads the texts of {@code state}, and then their newest blocks. */
+    /** Reads the texts of {@code state} unless a scan has left them in memory, and then their newest blocks. */
     public Dictionary loadDictionary(DictionaryState state, HeadsLoader headsLoader, long hashSeed, Pacer pacer)
             throws IOException {
-        EntryArena arena = files.readArena(state, pacer);
+        ScannedTexts texts = findScannedTexts(state);
+        boolean adoptsTexts = texts != null
+                && texts.arena.getPublishedCount() == state.entryCount()
+                && texts.arena.tryAcquireReference();
+        EntryArena arena = texts != null && adoptsTexts ? texts.arena : files.readArena(state, pacer);
         try {
             int[] heads = headsLoader.loadHeads(pacer);
             for (int ordinal = 0; ordinal < heads.length; ordinal++) {
@@ -61,6 +65,8 @@ public final class ResidentDictionaries implements AutoCloseable {
             dictionary.markFull();
         }
         dictionariesById.put(state.getId(), dictionary);
+        // The arena may now get entries that are never committed, so it must not outlive the dictionary.
+        releaseTexts(texts);
         return dictionary;
     }
 
@@ -107,7 +113,7 @@ public final class ResidentDictionaries implements AutoCloseable {
         if (arena == null) {
             arena = files.readArena(state, pacer);
             arena.tryAcquireReference();
-            replaceScannedTexts(new ScannedTexts(state.getId(), state.texts().salt(), arena));
+            replaceScannedTexts(new ScannedTexts(state.getId(), state.texts().salt(), state.isRetired(), arena));
             if (isClosed) {
                 releaseScannedTexts();
             }
@@ -115,8 +121,12 @@ public final class ResidentDictionaries implements AutoCloseable {
         return new Texts(state, arena);
     }
 
-    public void releaseScannedTexts() {
-        replaceScannedTexts(null);
+    /** Releases the scanned texts, unless {@link #loadDictionary} can use them. */
+    public void releaseRetiredTexts() {
+        ScannedTexts texts = scanned.get();
+        if (texts != null && texts.isRetired) {
+            releaseTexts(texts);
+        }
     }
 
     /** Releases the scanned texts unless a scan has started since the last call. */
@@ -142,6 +152,16 @@ public final class ResidentDictionaries implements AutoCloseable {
         return totalBytes;
     }
 
+    private void releaseScannedTexts() {
+        replaceScannedTexts(null);
+    }
+
+    private void releaseTexts(@Nullable ScannedTexts texts) {
+        if (texts != null && scanned.compareAndSet(texts, null)) {
+            texts.arena.releaseReference();
+        }
+    }
+
     private void replaceScannedTexts(@Nullable ScannedTexts texts) {
         ScannedTexts replaced = scanned.getAndSet(texts);
         if (replaced != null) {
@@ -155,12 +175,17 @@ public final class ResidentDictionaries implements AutoCloseable {
         if (dictionary != null && dictionary.arena.tryAcquireReference()) {
             return dictionary.arena;
         }
+        ScannedTexts texts = findScannedTexts(state);
+        return texts != null && texts.arena.tryAcquireReference() ? texts.arena : null;
+    }
+
+    private @Nullable ScannedTexts findScannedTexts(DictionaryState state) {
         ScannedTexts texts = scanned.get();
         boolean isCurrent = texts != null
                 && texts.dictionaryId == state.getId()
                 && texts.salt == state.texts().salt()
                 && texts.arena.getPublishedCount() >= state.entryCount();
-        return texts != null && isCurrent && texts.arena.tryAcquireReference() ? texts.arena : null;
+        return isCurrent ? texts : null;
     }
 
     private final class Texts implements TextSource {
