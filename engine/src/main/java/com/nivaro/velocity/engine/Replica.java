@@ -94,7 +94,10 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         deadline = Math.min(deadline, reads.poll(nowNanos));
         replicaState.poll(nowNanos);
         if (nowNanos >= nextSweepNanos) {
-            getState().setReadTime(context.clock().getTimeMillis());
+            // Until cluster time is known, a restored state keeps the read time for which it was prepared.
+            if (context.clock().isKnown()) {
+                getState().setReadTime(context.clock().getTimeMillis());
+            }
             if (getState().sweep()) {
                 return nowNanos;
             }

@@ -304,6 +304,14 @@ public final class PartitionState implements AutoCloseable {
         components.windows().setReadTime(time);
     }
 
+    /**
+     * Like {@link #setReadTime}, and does all of that preparation now, however long it takes. Otherwise the first request
+     * after a restore would subtract every event that has left its window since the checkpoint.
+     */
+    public void prepareReads(long time) {
+        components.windows().prepareReads(getLogTime(), time);
+    }
+
     /** Returns the number of primary and secondary keys that have window state. */
     public long getKeyCount() {
         return components.windows().getKeyCount();

@@ -253,6 +253,13 @@ public final class PartitionWindows implements AutoCloseable {
         }
     }
 
+    /** See {@link WindowStore#prepareReads}. */
+    public void prepareReads(long logTime, long readTime) {
+        for (KeyWindows keyWindows : currentWindows) {
+            keyWindows.getColumns().getStore().prepareReads(logTime, readTime);
+        }
+    }
+
     public boolean sweep(long logTime) {
         boolean isBehind = snapshots.writeSlice(logTime);
         for (KeyWindows keyWindows : currentWindows) {

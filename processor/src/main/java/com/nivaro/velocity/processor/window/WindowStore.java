@@ -161,16 +161,17 @@ public final class WindowStore implements AutoCloseable {
      * is due, in which case it should be called again soon.
      */
     public boolean sweep(long logTime) {
-        requireOpen();
-        this.logTime = logTime;
-        boolean isBehind = false;
-        for (WindowTable table : tables) {
-            isBehind |= table.sweepSlice(logTime, Math.max(logTime, readTime));
-        }
+        boolean isBehind = sweepWindows(logTime);
         for (AggregateTable table : otherTables) {
             isBehind |= table.sweepSlice(logTime);
         }
         return isBehind;
+    }
+
+    /** Announces {@code asOf}, and does all of the {@link #sweep} that a read at that time would otherwise do. */
+    public void prepareReads(long logTime, long asOf) {
+        setReadTime(asOf);
+        while (sweepWindows(logTime)) {}
     }
 
     /** Returns the number of keys in the window that has the most, including expired keys not yet swept. */
@@ -205,6 +206,16 @@ public final class WindowStore implements AutoCloseable {
         for (AggregateTable table : otherTables) {
             table.close();
         }
+    }
+
+    private boolean sweepWindows(long logTime) {
+        requireOpen();
+        this.logTime = logTime;
+        boolean isBehind = false;
+        for (WindowTable table : tables) {
+            isBehind |= table.sweepSlice(logTime, Math.max(logTime, readTime));
+        }
+        return isBehind;
     }
 
     private void beginAccess(long hash, byte[] array, int offset, int length) {

@@ -50,6 +50,7 @@ public record StoredPartition(int partition, int partitionCount, Schema schema, 
             state.close();
             throw failure;
         }
+        state.prepareReads(System.currentTimeMillis());
         return new RestoredCheckpoint(checkpoint == null ? RecoveryPoint.EMPTY : checkpoint.point(), state);
     }
 }
