@@ -168,9 +168,10 @@ public final class Node implements AutoCloseable {
         CheckpointStorage storage = register(new CheckpointStorage(
                 directory.getStateDirectory(), NodeRecovery.createStorageOptions(config, view.getLayout())));
         FilterLoader filters = register(new FilterLoader(config, storage));
-        Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(
+        Checkpoints checkpoints = NodeRecovery.openStores(
                 config, view.getSchema(), storage, view.getLayout().getPartitions(config.nodeId(), 0, 1));
-        WriteAheadLog log = register(NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, snapshot));
+        WriteAheadLog log = register(
+                NodeRecovery.restoreStatesAndLog(config, directory.getLogDirectory(), storage, checkpoints, snapshot));
 
         NodeSecurity security = register(new NodeSecurity(config.security(), config.nodeId()));
         NetworkContext context = new NetworkContext(

@@ -13,19 +13,27 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.raft.log.EntryType;
+import com.nivaro.velocity.raft.log.LogEntry;
+import com.nivaro.velocity.raft.log.LogPosition;
+import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.server.storage.NodeRecovery.Checkpoints;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.wal.ShardLog;
+import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Tag;
@@ -135,7 +143,23 @@ public final class DiskFailureTest {
                         new CheckpointCut(records, List.of(), 0, 0, () -> new byte[0]));
             }
             NodeConfig config = NodeConfig.load(cluster.getConfigFile(1));
-            Checkpoints checkpoints = NodeRecovery.restoreCheckpoints(config, config.schema(), storage, List.of(0));
+            Path logDirectory = directory.resolve("log");
+            try (WriteAheadLog log = NodeRecovery.openLog(config, logDirectory, Map.of(0, LogPosition.START))) {
+                ShardLog shard = log.openShard(Runnable::run, () -> {});
+                LogStorage partitionLog = shard.openPartition(0);
+                partitionLog.appendEntry(new LogEntry(1, 1, new byte[] {EntryType.EPOCH_START}));
+                partitionLog.appendEntry(new LogEntry(2, 1, new byte[] {EntryType.EPOCH_START}));
+                shard.submitBatch();
+            }
+            Checkpoints checkpoints = NodeRecovery.openStores(config, config.schema(), storage, List.of(0));
+            var metadata = new MetadataSnapshot(RecoveryPoint.EMPTY, config.createInitialMetadata());
+            try (WriteAheadLog log =
+                    NodeRecovery.restoreStatesAndLog(config, logDirectory, storage, checkpoints, metadata)) {
+                assertThat(log.takeRecoveredLog(0).entries())
+                        .as("the entries after the empty checkpoint, not after the damaged one")
+                        .extracting(LogEntry::index)
+                        .containsExactly(1L, 2L);
+            }
             checkpoints.states().values().forEach(restored -> restored.state().close());
             assertThat(checkpoints.partitions().get(0).store().wasDamaged()).isTrue();
             assertThat(checkpoints.states().get(0).point()).isEqualTo(RecoveryPoint.EMPTY);

@@ -13,6 +13,7 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.WalOptions;
+import com.nivaro.velocity.storage.wal.WalScan;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -29,6 +30,13 @@ import java.util.concurrent.Future;
 public final class NodeRecovery {
 
     private static final int DICTIONARY_BUDGET_DIVISOR = 8;
+
+    /** Partitions that share the CPUs finish together, and one decodes while another waits for the disk. */
+    private static final int THREADS_PER_CPU = 4;
+
+    private interface PartitionTask<T> {
+        void runTask(T partition) throws IOException;
+    }
 
     /** The partitions' stores, and their states as of the checkpoints. */
     public record Checkpoints(Map<Integer, StoredPartition> partitions, Map<Integer, RestoredCheckpoint> states) {}
@@ -47,28 +55,84 @@ public final class NodeRecovery {
                 Math.ceilDiv(config.memoryBudgetBytes(), DICTIONARY_BUDGET_DIVISOR * replicaCount));
     }
 
-    /** Opens the stores of {@code partitions}, and deletes those of replicas that have moved away. */
-    public static Checkpoints restoreCheckpoints(
+    /** Opens the stores of {@code partitions} without their states, and deletes those of replicas that have moved away. */
+    public static Checkpoints openStores(
             NodeConfig config, Schema schema, CheckpointStorage storage, List<Integer> partitions) throws IOException {
         storage.deleteOtherPartitions(partitions);
         Checkpoints checkpoints = new Checkpoints(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
-        List<Future<?>> tasks = new ArrayList<>();
-        try (ExecutorService pool = Executors.newFixedThreadPool(
-                Runtime.getRuntime().availableProcessors(), NodeThreads.createFactory("recovery"))) {
-            for (int partition : partitions) {
-                tasks.add(pool.submit(() -> restorePartition(config, schema, storage, partition, checkpoints)));
-            }
-        }
-        for (Future<?> task : tasks) {
-            if (task.state() != Future.State.SUCCESS) {
-                throw new IOException("cannot restore a checkpoint: " + task.exceptionNow(), task.exceptionNow());
-            }
-        }
+        runInParallel(
+                partitions,
+                partition -> checkpoints.partitions().put(partition, openStore(config, schema, storage, partition)));
         return checkpoints;
+    }
+
+    /** Adds the state of each store to {@code checkpoints}, reads the log meanwhile, and then opens it. */
+    public static WriteAheadLog restoreStatesAndLog(
+            NodeConfig config,
+            Path logDirectory,
+            CheckpointStorage storage,
+            Checkpoints checkpoints,
+            MetadataSnapshot metadata)
+            throws IOException {
+        Map<Integer, LogPosition> scannedPositions = listPositions(config, checkpoints, metadata);
+        Future<WalScan> scan;
+        try (ExecutorService thread = Executors.newSingleThreadExecutor(NodeThreads.createFactory("log-recovery"))) {
+            scan = thread.submit(() -> WalScan.scanDirectory(createLogOptions(config, logDirectory), scannedPositions));
+            runInParallel(
+                    List.copyOf(checkpoints.partitions().values()),
+                    stored -> restoreState(storage, stored, checkpoints));
+        }
+        Map<Integer, LogPosition> positions = listPositions(config, checkpoints, metadata);
+        // After the reset of a damaged store, the scan has kept too few entries. A repeated scan also reports a
+        // failure.
+        return positions.equals(scannedPositions) && scan.state() == Future.State.SUCCESS
+                ? WriteAheadLog.open(scan.resultNow(), FatalErrors::haltProcess)
+                : openLog(config, logDirectory, positions);
     }
 
     public static WriteAheadLog openLog(
             NodeConfig config, Path directory, Checkpoints checkpoints, MetadataSnapshot metadata) throws IOException {
+        return openLog(config, directory, listPositions(config, checkpoints, metadata));
+    }
+
+    /** Opens the log of the groups in {@code positions}, which holds the position of each one's checkpoint. */
+    public static WriteAheadLog openLog(NodeConfig config, Path directory, Map<Integer, LogPosition> positions)
+            throws IOException {
+        return WriteAheadLog.open(createLogOptions(config, directory), positions, FatalErrors::haltProcess);
+    }
+
+    /** Opens or creates one store, and adds it to {@code checkpoints}. */
+    public static void restorePartition(
+            NodeConfig config, Schema schema, CheckpointStorage storage, int partition, Checkpoints checkpoints)
+            throws IOException {
+        restoreState(storage, openStore(config, schema, storage, partition), checkpoints);
+    }
+
+    private static StoredPartition openStore(NodeConfig config, Schema schema, CheckpointStorage storage, int partition)
+            throws IOException {
+        return new StoredPartition(
+                partition, config.layout().getPartitionCount(), schema, storage.openPartition(partition));
+    }
+
+    private static void restoreState(CheckpointStorage storage, StoredPartition opened, Checkpoints checkpoints)
+            throws IOException {
+        int partition = opened.partition();
+        StoredPartition stored = opened;
+        RestoredCheckpoint state;
+        try {
+            state = stored.restoreCheckpoint();
+        } catch (DamagedStoreException damage) {
+            // The replica catches up from a peer.
+            stored = new StoredPartition(
+                    partition, opened.partitionCount(), opened.schema(), storage.resetPartition(partition, damage));
+            state = stored.restoreCheckpoint();
+        }
+        checkpoints.partitions().put(partition, stored);
+        checkpoints.states().put(partition, state);
+    }
+
+    private static Map<Integer, LogPosition> listPositions(
+            NodeConfig config, Checkpoints checkpoints, MetadataSnapshot metadata) {
         Map<Integer, LogPosition> positions = new HashMap<>();
         checkpoints
                 .partitions()
@@ -78,37 +142,32 @@ public final class NodeRecovery {
                     ClusterLayout.METADATA_PARTITION,
                     new LogPosition(metadata.point().index(), metadata.point().epoch()));
         }
-        return openLog(config, directory, positions);
+        return positions;
     }
 
-    /** Opens the log of the groups in {@code positions}, which holds the position of each one's checkpoint. */
-    public static WriteAheadLog openLog(NodeConfig config, Path directory, Map<Integer, LogPosition> positions)
-            throws IOException {
-        WalOptions options = new WalOptions(
+    private static WalOptions createLogOptions(NodeConfig config, Path directory) {
+        return new WalOptions(
                 directory,
                 MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()),
                 WalOptions.DEFAULT_SEGMENT_BYTES,
                 config.walSizeLimitBytes());
-        return WriteAheadLog.open(options, positions, FatalErrors::haltProcess);
     }
 
-    /** Opens or creates one store, and adds it to {@code checkpoints}. */
-    public static StoredPartition restorePartition(
-            NodeConfig config, Schema schema, CheckpointStorage storage, int partition, Checkpoints checkpoints)
-            throws IOException {
-        int partitionCount = config.layout().getPartitionCount();
-        StoredPartition stored =
-                new StoredPartition(partition, partitionCount, schema, storage.openPartition(partition));
-        RestoredCheckpoint state;
-        try {
-            state = stored.restoreCheckpoint();
-        } catch (DamagedStoreException damage) {
-            // The replica catches up from a peer.
-            stored = new StoredPartition(partition, partitionCount, schema, storage.resetPartition(partition, damage));
-            state = stored.restoreCheckpoint();
+    private static <T> void runInParallel(List<T> partitions, PartitionTask<T> task) throws IOException {
+        List<Future<Boolean>> results = new ArrayList<>();
+        try (ExecutorService pool = Executors.newFixedThreadPool(
+                THREADS_PER_CPU * Runtime.getRuntime().availableProcessors(), NodeThreads.createFactory("recovery"))) {
+            for (T partition : partitions) {
+                results.add(pool.submit(() -> {
+                    task.runTask(partition);
+                    return true;
+                }));
+            }
         }
-        checkpoints.partitions().put(partition, stored);
-        checkpoints.states().put(partition, state);
-        return stored;
+        for (Future<Boolean> result : results) {
+            if (result.state() != Future.State.SUCCESS) {
+                throw new IOException("cannot restore a checkpoint: " + result.exceptionNow(), result.exceptionNow());
+            }
+        }
     }
 }

@@ -4,7 +4,6 @@ import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -35,23 +34,15 @@ public final class WriteAheadLog implements AutoCloseable {
         void runTask() throws IOException;
     }
 
-    private WriteAheadLog(
-            WalOptions options, Map<Integer, LogPosition> checkpoints, Thread.UncaughtExceptionHandler failureHandler)
-            throws IOException {
-        SegmentPool pool = new SegmentPool(options);
-        WalRecovery recovery = new WalRecovery(checkpoints);
-        List<Segment> usedSegments = new ArrayList<>();
-        for (Segment segment : pool.loadDirectory()) {
-            if (recovery.scanSegment(segment)) {
-                usedSegments.add(segment);
-            } else {
-                pool.recycleSegment(segment);
-            }
+    private WriteAheadLog(WalScan scan, Thread.UncaughtExceptionHandler failureHandler) throws IOException {
+        WalRecovery recovery = scan.recovery;
+        for (Segment segment : scan.emptySegments) {
+            scan.pool.recycleSegment(segment);
         }
-        marker = MarkerFile.open(options.markerPath());
+        marker = MarkerFile.open(scan.options.markerPath());
         recoveredLogs = new ConcurrentHashMap<>(recovery.completeRecovery(marker));
         indexes = recovery.getIndexes();
-        segments = new SegmentManager(options, pool, usedSegments, indexes.values());
+        segments = new SegmentManager(scan.options, scan.pool, scan.usedSegments, indexes.values());
         writer = new GroupWriter(segments, indexes, marker, recovery.getLastSequence());
         commitLoop = new CommitLoop(writer);
         reader = new EntryReader(segments, createThreadFactory("wal-reader", failureHandler));
@@ -68,7 +59,12 @@ public final class WriteAheadLog implements AutoCloseable {
     public static WriteAheadLog open(
             WalOptions options, Map<Integer, LogPosition> checkpoints, Thread.UncaughtExceptionHandler failureHandler)
             throws IOException {
-        WriteAheadLog log = new WriteAheadLog(options, checkpoints, failureHandler);
+        return open(WalScan.scanDirectory(options, checkpoints), failureHandler);
+    }
+
+    /** Recovers the log from {@code scan}, whose checkpoints must still be the durable ones. */
+    public static WriteAheadLog open(WalScan scan, Thread.UncaughtExceptionHandler failureHandler) throws IOException {
+        WriteAheadLog log = new WriteAheadLog(scan, failureHandler);
         startTask(log.writerThread, log.commitLoop::runLoop);
         startTask(log.maintenanceThread, log::maintainSegments);
         return log;
