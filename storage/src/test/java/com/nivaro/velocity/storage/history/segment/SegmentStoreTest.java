@@ -309,7 +309,7 @@ class SegmentStoreTest {
     }
 
     @ParameterizedTest(name = "{0} values, a bound of {1} bytes")
-    @CsvSource({"1000000000, 100000000, 0, 0", "500, 100000000, 500, 500", "12000, 400000, 4000, 5200"})
+    @CsvSource({"1000000000, 100000000, 0, 0", "500, 100000000, 500, 500", "12000, 3200000, 4000, 5200"})
     void addsOnlyRepeatedValuesWithinTheirBound(int valueCount, long maxBytes, int minEntryCount, int maxEntryCount)
             throws IOException {
         fixture.close();

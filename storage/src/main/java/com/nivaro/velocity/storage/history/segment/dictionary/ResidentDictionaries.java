@@ -27,6 +27,14 @@ public final class ResidentDictionaries implements AutoCloseable {
     /** Under a tiny bound, streams would otherwise evict each other in every checkpoint, and each time seal a segment. */
     private static final int MIN_EVICTED_BYTES = 1 << 20;
 
+    /**
+     * Strings of fields get the memory beyond this, and at least their minimum share. An entry saves a hashed key more bytes
+     * than a string, and keys that do not fit end the dictionary ({@code journal/history-segments.md}).
+     */
+    private static final long RESERVED_KEY_BYTES = 128L << 20;
+
+    private static final int MIN_VALUE_SHARE_DIVISOR = 16;
+
     private final DictionaryFiles files;
     private final long maxBytes;
     private final Map<Long, Dictionary> dictionariesById = new ConcurrentHashMap<>();
@@ -60,7 +68,8 @@ public final class ResidentDictionaries implements AutoCloseable {
             arena.releaseReference();
             throw failure;
         }
-        Dictionary dictionary = new Dictionary(arena, hashSeed, state.valueBytes(), maxBytes / 2);
+        long maxValueBytes = Math.max(maxBytes / MIN_VALUE_SHARE_DIVISOR, maxBytes - RESERVED_KEY_BYTES);
+        Dictionary dictionary = new Dictionary(arena, hashSeed, state.valueBytes(), maxValueBytes);
         if (state.isFull()) {
             dictionary.markFull();
         }
