@@ -1,30 +1,27 @@
 package com.nivaro.velocity.storage.checkpoint;
 
-import com.nivaro.velocity.storage.history.segment.SegmentOptions;
+import com.nivaro.velocity.storage.history.HistoryOptions;
 
 /**
  * The resources that the partition stores of one node share.
  *
  * @param partitionCount that of the cluster
- * @param dictionaryBytes bounds the dictionaries of each partition in memory
  * @param writeBytesPerSecond the highest pace of checkpoints, and separately of loading filters and deleting files; merges get half of it
  * @param transferBytesPerSecond the highest pace of all checkpoint transfers together
  */
 public record CheckpointOptions(
-        int partitionCount, long dictionaryBytes, long writeBytesPerSecond, long transferBytesPerSecond) {
+        int partitionCount, HistoryOptions history, long writeBytesPerSecond, long transferBytesPerSecond) {
     private static final long UNPACED_DICTIONARY_BYTES = 32L << 20;
 
+    /** {@code dictionaryBytes} bounds the dictionaries of each partition in memory. */
     public static CheckpointOptions createPaced(int partitionCount, long dictionaryBytes) {
-        return new CheckpointOptions(partitionCount, dictionaryBytes, 256L << 20, 512L << 20);
+        return new CheckpointOptions(
+                partitionCount, HistoryOptions.createDefault(dictionaryBytes), 256L << 20, 512L << 20);
     }
 
     /** For stores outside a running node, whose I/O delays no request. */
     public static CheckpointOptions createUnpaced(int partitionCount) {
-        return new CheckpointOptions(partitionCount, UNPACED_DICTIONARY_BYTES, Long.MAX_VALUE, Long.MAX_VALUE);
-    }
-
-    SegmentOptions getSegmentOptions() {
-        return SegmentOptions.DEFAULT.withMaxDictionaryBytes(
-                Math.min(dictionaryBytes, SegmentOptions.DEFAULT.maxDictionaryBytes()));
+        return new CheckpointOptions(
+                partitionCount, HistoryOptions.createDefault(UNPACED_DICTIONARY_BYTES), Long.MAX_VALUE, Long.MAX_VALUE);
     }
 }

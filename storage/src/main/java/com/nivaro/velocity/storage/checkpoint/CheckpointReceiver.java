@@ -67,8 +67,10 @@ final class CheckpointReceiver {
             }
             prepareDirectory(offers.stream().map(Offer::file).toList());
             List<TransferFile> files = requestMissingFiles(stream, offers, own);
-            long missingBytes =
-                    files.stream().mapToLong(this::countMissingBytes).sum();
+            long missingBytes = 0;
+            for (TransferFile file : files) {
+                missingBytes += countMissingBytes(file);
+            }
             for (TransferFile file : files) {
                 // Other transfers and checkpoints use the disk meanwhile.
                 requireSpace(missingBytes, reserveBytes);
@@ -143,9 +145,9 @@ final class CheckpointReceiver {
         }
     }
 
-    private long countMissingBytes(TransferFile file) {
-        return Math.max(
-                0, file.byteCount() - directory.resolve(file.name()).toFile().length());
+    private long countMissingBytes(TransferFile file) throws IOException {
+        Path path = directory.resolve(file.name());
+        return Math.max(0, file.byteCount() - (Files.exists(path) ? Files.size(path) : 0));
     }
 
     private void requireSpace(long missingBytes, long reserveBytes) throws IOException {

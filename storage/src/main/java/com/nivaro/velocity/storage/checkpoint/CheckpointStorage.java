@@ -16,6 +16,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.random.RandomGenerator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -37,22 +39,38 @@ public final class CheckpointStorage implements AutoCloseable {
 
     /** Creates {@code directory} if it is absent. */
     public CheckpointStorage(Path directory, CheckpointOptions options) throws IOException {
+        this(directory, options, new SecureRandom(), DeferredFileDeleter.createExecutor());
+    }
+
+    /**
+     * With a seeded {@code random} and a direct executor, the same calls cause the same file operations.
+     *
+     * @param random gives salts and file names to every thread that uses a store
+     * @param deletionExecutor deletes discarded files, and is shut down by {@link #close}
+     */
+    public CheckpointStorage(
+            Path directory, CheckpointOptions options, RandomGenerator random, ExecutorService deletionExecutor)
+            throws IOException {
         this.directory = Files.createDirectories(directory.toAbsolutePath());
         Directories.syncPath(this.directory.resolve(".."));
         partitionCount = options.partitionCount();
         long writeRate = options.writeBytesPerSecond();
         long transferRate = options.transferBytesPerSecond();
         fileDeleter = new DeferredFileDeleter(
-                this.directory.resolve("trash"), scheduler.createPacer(writeRate / 2, writeRate));
+                this.directory.resolve("trash"),
+                scheduler.createPacer(writeRate / 2, writeRate),
+                random,
+                deletionExecutor);
         var writePacer = scheduler.createPacer(writeRate / 2, writeRate);
         filterPacer = scheduler.createPacer(writeRate / 4, writeRate);
         var mergePacer = scheduler.createPacer(writeRate / 8, writeRate / 2);
         context = new StoreContext(
-                new HistoryResources(options.getSegmentOptions(), writePacer, mergePacer, new SecureRandom()),
-                new StoreMigrator(options, this.directory.toFile()::getUsableSpace),
+                new HistoryResources(options.history(), writePacer, mergePacer, random),
+                new StoreMigrator(options, () -> directory.toFile().getUsableSpace()),
                 writePacer,
                 scheduler.createPacer(transferRate / 8, transferRate),
-                fileDeleter);
+                fileDeleter,
+                random);
     }
 
     /**

@@ -10,10 +10,11 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,25 +32,32 @@ final class DeferredFileDeleter implements AutoCloseable {
 
     private final Path directory;
     private final Pacer pacer;
+    private final RandomGenerator random;
+    private final ExecutorService executor;
 
     /** The factor by which the running pass stays below the rate of {@link #pacer}. */
     private int slowdown = 1;
 
-    /** A queued pass deletes everything that was discarded before it starts, so one is enough. */
-    private final ThreadPoolExecutor executor = new ThreadPoolExecutor(
-            1,
-            1,
-            0,
-            TimeUnit.SECONDS,
-            new ArrayBlockingQueue<>(1),
-            Thread.ofPlatform().name("trash").daemon().factory(),
-            new ThreadPoolExecutor.DiscardPolicy());
-
     /** Starts deleting what an earlier process left in {@code directory}. */
-    DeferredFileDeleter(Path directory, Pacer pacer) throws IOException {
+    DeferredFileDeleter(Path directory, Pacer pacer, RandomGenerator random, ExecutorService executor)
+            throws IOException {
         this.directory = Files.createDirectories(directory);
         this.pacer = pacer;
+        this.random = random;
+        this.executor = executor;
         executor.execute(this::deleteContent);
+    }
+
+    /** A queued pass deletes everything that was discarded before it starts, so one is enough. */
+    static ExecutorService createExecutor() {
+        return new ThreadPoolExecutor(
+                1,
+                1,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(1),
+                Thread.ofPlatform().name("trash").daemon().factory(),
+                new ThreadPoolExecutor.DiscardPolicy());
     }
 
     /**
@@ -58,7 +66,8 @@ final class DeferredFileDeleter implements AutoCloseable {
      */
     void discardPath(Path path) throws IOException {
         try {
-            Files.move(path, directory.resolve(UUID.randomUUID().toString()), StandardCopyOption.ATOMIC_MOVE);
+            Files.move(
+                    path, directory.resolve(Long.toUnsignedString(random.nextLong())), StandardCopyOption.ATOMIC_MOVE);
             executor.execute(this::deleteContent);
         } catch (IOException absentOrDiskFull) {
             Directories.deleteRecursively(path);
@@ -76,10 +85,10 @@ final class DeferredFileDeleter implements AutoCloseable {
         try {
             List<Path> children = Directories.listChildren(directory);
             // A directory is a whole replica or snapshot, whose space may be needed soon.
-            long backlogBytes = children.stream()
-                    .map(Path::toFile)
-                    .mapToLong(file -> file.isDirectory() ? FULL_RATE_BACKLOG_BYTES : file.length())
-                    .sum();
+            long backlogBytes = 0;
+            for (Path child : children) {
+                backlogBytes += Files.isRegularFile(child) ? Files.size(child) : FULL_RATE_BACKLOG_BYTES;
+            }
             slowdown = Math.clamp(FULL_RATE_BACKLOG_BYTES / Math.max(1, backlogBytes), 1, MAX_SLOWDOWN);
             for (Path child : children) {
                 deleteTree(child);

@@ -1,8 +1,8 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Set;
 
@@ -19,8 +19,8 @@ record PartitionPaths(Path root) {
         return root.resolve(INCOMING_NAME);
     }
 
-    Path createOutgoing() throws IOException {
-        return Files.createTempDirectory(root, "outgoing-");
+    Path createOutgoing(long uniqueNumber) throws IOException {
+        return PrivateFiles.createDirectory(root.resolve("outgoing-" + Long.toUnsignedString(uniqueNumber)));
     }
 
     Path getDamageMarker() {

@@ -338,7 +338,7 @@ public final class PartitionStore implements AutoCloseable {
             if (manifest.checkpoint() == null || manifest.getIndex() < minimumIndex) {
                 return null;
             }
-            Path directory = paths.createOutgoing();
+            Path directory = paths.createOutgoing(context.random().nextLong());
             try {
                 return CheckpointSnapshot.linkFiles(manifest, current.path(), directory, context.writePacer());
             } catch (IOException failure) {

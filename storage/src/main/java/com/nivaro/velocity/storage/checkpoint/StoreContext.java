@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.HistoryResources;
+import java.util.random.RandomGenerator;
 
 /** What the partition stores of one node share. */
 record StoreContext(
@@ -9,4 +10,5 @@ record StoreContext(
         StoreMigrator migrator,
         Pacer writePacer,
         Pacer transferPacer,
-        DeferredFileDeleter fileDeleter) {}
+        DeferredFileDeleter fileDeleter,
+        RandomGenerator random) {}

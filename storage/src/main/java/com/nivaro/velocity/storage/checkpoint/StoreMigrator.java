@@ -70,7 +70,7 @@ final class StoreMigrator {
     private Manifest convertFiles(ReleasedManifest released, Path source, Path target) throws IOException {
         Pacer unpaced = new Pacer(Long.MAX_VALUE);
         HistoryState history;
-        try (var resources = new HistoryResources(options.getSegmentOptions(), unpaced, unpaced, new SecureRandom())) {
+        try (var resources = new HistoryResources(options.history(), unpaced, unpaced, new SecureRandom())) {
             history = new RecordConverter(released, source, target)
                     .convertRecords(resources.createEmptyState(options.partitionCount()), resources);
         }

@@ -22,6 +22,11 @@ public final class PrivateFiles {
         return Files.createDirectories(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_MODE));
     }
 
+    /** Creates {@code directory}, whose parent must exist. */
+    public static Path createDirectory(Path directory) throws IOException {
+        return Files.createDirectory(directory, PosixFilePermissions.asFileAttribute(DIRECTORY_MODE));
+    }
+
     /** Creates an empty {@code file}, unless it exists. */
     public static Path createFileIfAbsent(Path file) throws IOException {
         Files.newByteChannel(

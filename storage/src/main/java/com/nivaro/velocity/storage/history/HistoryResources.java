@@ -3,7 +3,6 @@ package com.nivaro.velocity.storage.history;
 import com.nivaro.velocity.storage.file.Pacer;
 import com.nivaro.velocity.storage.history.index.FilterCache;
 import com.nivaro.velocity.storage.history.index.RunBuilder;
-import com.nivaro.velocity.storage.history.segment.SegmentOptions;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -14,7 +13,7 @@ import java.util.random.RandomGenerator;
 /** What the history stores of one node share. Thread-safe. */
 public final class HistoryResources implements AutoCloseable {
     final FilterCache filterCache = new FilterCache(0);
-    final SegmentOptions segmentOptions;
+    final HistoryOptions options;
     final Pacer appendPacer;
     final Pacer mergePacer;
     final RandomGenerator random;
@@ -25,9 +24,8 @@ public final class HistoryResources implements AutoCloseable {
     private final Queue<RunBuilder> idleBuilders = new ConcurrentLinkedQueue<>();
 
     /** {@code random} is thread-safe, and gives the salts of files and the keys of fingerprints */
-    public HistoryResources(
-            SegmentOptions segmentOptions, Pacer appendPacer, Pacer mergePacer, RandomGenerator random) {
-        this.segmentOptions = segmentOptions;
+    public HistoryResources(HistoryOptions options, Pacer appendPacer, Pacer mergePacer, RandomGenerator random) {
+        this.options = options;
         this.appendPacer = appendPacer;
         this.mergePacer = mergePacer;
         this.random = random;
@@ -39,7 +37,7 @@ public final class HistoryResources implements AutoCloseable {
     }
 
     public HistoryState createEmptyState(int partitionCount) {
-        return HistoryState.createEmpty(partitionCount, random);
+        return HistoryState.createEmpty(partitionCount, options.minStateRecordLimit(), random);
     }
 
     public void addCounters(Map<String, Long> counters) {

@@ -25,11 +25,11 @@ import java.util.random.RandomGenerator;
  * @param stateRecordLimit the number of key state records at which {@link KeyStateCompaction} is due
  */
 public record HistoryState(SegmentState segments, IndexState index, long stateRecordLimit) {
-    public static HistoryState createEmpty(int partitionCount, RandomGenerator random) {
+    public static HistoryState createEmpty(int partitionCount, long stateRecordLimit, RandomGenerator random) {
         return new HistoryState(
                 SegmentState.EMPTY,
                 IndexState.createEmpty(Fingerprinter.createRandom(random, partitionCount)),
-                KeyStateCompaction.MIN_RECORD_LIMIT);
+                stateRecordLimit);
     }
 
     public static HistoryState read(ByteReader reader) {

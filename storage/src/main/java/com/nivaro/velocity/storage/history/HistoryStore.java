@@ -72,8 +72,13 @@ public final class HistoryStore implements AutoCloseable {
     public HistoryStore(Path directory, HistoryState state, HistoryResources resources) throws IOException {
         this.resources = resources;
         this.state = state;
-        index = RunIndex.open(directory, state.index(), resources.filterCache, resources.random);
-        segments = new SegmentStore(directory, state.segments(), resources.segmentOptions, resources.random);
+        index = RunIndex.open(
+                directory,
+                state.index(),
+                resources.filterCache,
+                resources.random,
+                resources.options.mergeStepEntryCount());
+        segments = new SegmentStore(directory, state.segments(), resources.options.segments(), resources.random);
         compaction = new KeyStateCompaction(this, segments, resources);
     }
 

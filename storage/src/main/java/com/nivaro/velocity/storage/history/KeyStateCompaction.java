@@ -22,8 +22,6 @@ import org.jspecify.annotations.Nullable;
  * sequentially, because asking the index would take two random reads per record. One thread prepares steps at a time.
  */
 final class KeyStateCompaction {
-    static final long MIN_RECORD_LIMIT = 100_000;
-
     /** A step holds the keys of one segment in memory. */
     private static final long MAX_SEGMENT_RECORD_COUNT = 2_000_000;
 
@@ -92,7 +90,7 @@ final class KeyStateCompaction {
     private final class RoundEnd implements HistoryUpdate {
         @Override
         public void applyUpdate(Committer committer) throws IOException {
-            store.setStateRecordLimit(Math.max(MIN_RECORD_LIMIT, 2 * retainedCount), committer);
+            store.setStateRecordLimit(Math.max(resources.options.minStateRecordLimit(), 2 * retainedCount), committer);
         }
 
         @Override

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +26,7 @@ class DeferredFileDeleterTest {
         Path file = createStoreFile();
         try (var content = new RandomAccessFile(file.toFile(), "r")) {
             // At one byte per second, only the first step is due.
-            try (var fileDeleter = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(1))) {
+            try (var fileDeleter = createDeleter(new Pacer(1))) {
                 fileDeleter.discardPath(directory.resolve("store"));
                 assertThat(directory.resolve("store")).doesNotExist();
                 while (content.length() == FILE_BYTES) {
@@ -36,7 +37,7 @@ class DeferredFileDeleterTest {
         }
 
         var pacer = new Pacer(Long.MAX_VALUE);
-        try (var _ = new DeferredFileDeleter(directory.resolve("trash"), pacer)) {
+        try (var _ = createDeleter(pacer)) {
             waitUntilTrashIsEmpty();
         }
         assertThat(pacer.getAcquiredBytes()).isEqualTo(FILE_BYTES - FileShrinker.STEP_BYTES);
@@ -45,7 +46,7 @@ class DeferredFileDeleterTest {
     @Test
     void deletesASmallBacklogOfFilesMoreSlowly() throws Exception {
         var pacer = new Pacer(Long.MAX_VALUE);
-        try (var fileDeleter = new DeferredFileDeleter(directory.resolve("trash"), pacer)) {
+        try (var fileDeleter = createDeleter(pacer)) {
             fileDeleter.discardPath(createStoreFile());
             waitUntilTrashIsEmpty();
         }
@@ -59,7 +60,7 @@ class DeferredFileDeleterTest {
         Path unrelated = Files.copy(file, directory.resolve("unrelated.sst"));
         Files.createSymbolicLink(file.resolveSibling("symbolic.sst"), unrelated);
 
-        try (var fileDeleter = new DeferredFileDeleter(directory.resolve("trash"), new Pacer(Long.MAX_VALUE))) {
+        try (var fileDeleter = createDeleter(new Pacer(Long.MAX_VALUE))) {
             fileDeleter.discardPath(directory.resolve("absent"));
             fileDeleter.discardPath(directory.resolve("store"));
             waitUntilTrashIsEmpty();
@@ -67,6 +68,11 @@ class DeferredFileDeleterTest {
 
         assertThat(hardLink).hasSize(FILE_BYTES);
         assertThat(unrelated).hasSize(FILE_BYTES);
+    }
+
+    private DeferredFileDeleter createDeleter(Pacer pacer) throws IOException {
+        return new DeferredFileDeleter(
+                directory.resolve("trash"), pacer, new SplittableRandom(1), DeferredFileDeleter.createExecutor());
     }
 
     private Path createStoreFile() throws IOException {

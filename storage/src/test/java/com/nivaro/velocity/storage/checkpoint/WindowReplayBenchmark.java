@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
+import com.nivaro.velocity.storage.history.HistoryOptions;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -56,7 +57,7 @@ final class WindowReplayBenchmark {
             """, "benchmark");
 
     private static final CheckpointOptions OPTIONS =
-            new CheckpointOptions(1, 192L << 20, Long.MAX_VALUE, Long.MAX_VALUE);
+            new CheckpointOptions(1, HistoryOptions.createDefault(192L << 20), Long.MAX_VALUE, Long.MAX_VALUE);
     private static final LongAdder CARD_NANOS = new LongAdder();
     private static final LongAdder MERCHANT_NANOS = new LongAdder();
 

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param sliceEntryCount the size of a step; a merge of more than half as many entries is large
  */
 record MergePolicy(long sliceEntryCount) {
-    static final MergePolicy DEFAULT = new MergePolicy(1 << 25);
+    static final MergePolicy DEFAULT = new MergePolicy(RunIndex.DEFAULT_STEP_ENTRY_COUNT);
 
     static final int MERGE_WIDTH = 8;
     /** A peak defers large merges only below this number of runs, because each run slows every query. */

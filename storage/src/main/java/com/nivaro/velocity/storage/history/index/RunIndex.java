@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * lookups never wait for a change.
  */
 public final class RunIndex implements AutoCloseable {
+    public static final long DEFAULT_STEP_ENTRY_COUNT = 1 << 25;
+
     public static final long NO_ADDRESS = -1;
 
     private final Path directory;
@@ -54,11 +56,13 @@ public final class RunIndex implements AutoCloseable {
      * Opens the files of {@code state}, but reads none.
      *
      * @param random the source of file names and salts, which must not repeat after a restart
+     * @param stepEntryCount the number of entries that one step of a merge writes
      * @throws DamagedStoreException if a file is missing or too short
      */
-    public static RunIndex open(Path directory, IndexState state, FilterCache filterCache, RandomGenerator random)
+    public static RunIndex open(
+            Path directory, IndexState state, FilterCache filterCache, RandomGenerator random, long stepEntryCount)
             throws IOException {
-        return open(directory, state, filterCache, random, MergePolicy.DEFAULT);
+        return open(directory, state, filterCache, random, new MergePolicy(stepEntryCount));
     }
 
     static RunIndex open(
