@@ -20,6 +20,11 @@
     </dependency>
     <dependency>
       <groupId>com.nivaro.velocity</groupId>
+      <artifactId>velocity-storage</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.nivaro.velocity</groupId>
       <artifactId>velocity-server</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

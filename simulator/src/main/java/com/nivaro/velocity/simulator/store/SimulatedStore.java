@@ -1,0 +1,74 @@
+package com.nivaro.velocity.simulator.store;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
+import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import com.nivaro.velocity.storage.checkpoint.StoredCheckpoint;
+import com.nivaro.velocity.storage.history.HistoryOptions;
+import com.nivaro.velocity.storage.history.segment.SegmentOptions;
+import java.io.IOException;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A real {@link PartitionStore} for the life of one process, with seeded salts, no pacing and no background thread. */
+public record SimulatedStore(CheckpointStorage storage, PartitionStore store) implements AutoCloseable {
+    /** Picks sizes that are often tiny, so that a few records reach sealing, merges in steps and compaction. */
+    public static CheckpointOptions createOptions(int partitionCount, SplittableRandom random) {
+        var segments = new SegmentOptions(
+                pickValue(random, 1, 3, 1000), pickValue(random, 1, 200_000, 1 << 24), pickValue(random, 1, 3, 64));
+        var history = new HistoryOptions(segments, pickValue(random, 50, 1000, 1 << 25), pickValue(random, 8, 200));
+        return new CheckpointOptions(partitionCount, history, Long.MAX_VALUE, Long.MAX_VALUE);
+    }
+
+    /** Opens the store as the start of a node does, so a damaged one is reset. */
+    public static SimulatedStore openStore(
+            SimulatedFileSystem fileSystem, CheckpointOptions options, int partition, SplittableRandom random)
+            throws IOException {
+        var storage = new CheckpointStorage(
+                fileSystem.getPath("/state"), options, random.split(), MoreExecutors.newDirectExecutorService());
+        try {
+            storage.getFilterCache().setBudgetBytes(pickValue(random, 0, 1000, 1 << 30));
+            return new SimulatedStore(storage, storage.openPartition(partition));
+        } catch (IOException failure) {
+            storage.close();
+            throw failure;
+        }
+    }
+
+    /**
+     * Runs both ends of a transfer. The sender needs a thread, but shares only two pipes with the receiver, so the
+     * result is deterministic. The connection breaks after the sender has written {@code maxByteCount} bytes.
+     */
+    public @Nullable StoredCheckpoint receiveCheckpoint(SimulatedStore source, long minimumIndex, long maxByteCount)
+            throws IOException {
+        var requests = new BytePipe(Long.MAX_VALUE);
+        var responses = new BytePipe(maxByteCount);
+        var sending = CompletableFuture.runAsync(
+                () -> source.sendCheckpoint(requests, responses), Thread::startVirtualThread);
+        try (requests) {
+            return store.receiveCheckpoint(responses.openInput(), requests, minimumIndex, store.getTransferPacer());
+        } finally {
+            sending.join();
+        }
+    }
+
+    @Override
+    public void close() {
+        storage.close();
+    }
+
+    private void sendCheckpoint(BytePipe requests, BytePipe responses) {
+        try (responses) {
+            store.sendCheckpoint(requests.openInput(), responses, store.getTransferPacer());
+        } catch (IOException _) {
+            // The receiver reads the end of the stream.
+        }
+    }
+
+    private static int pickValue(SplittableRandom random, int... values) {
+        return values[random.nextInt(values.length)];
+    }
+}
