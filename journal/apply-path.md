@@ -76,7 +76,8 @@ its window keeps its inputs, so that no window keeps whole events beyond their r
 | Events without ids and strings | 603 to 698 | 124 |
 
 Of the last row, 30% is the window store. The rest rebuilds each record's bytes from columns and parses them again. A scan that hands
-over the columns of time, key and numbers would remove most of that, and is not built. The merchant's inputs replay as before.
+over the columns of time, key and numbers would remove most of that. It was built later, and gained [less than expected](restart.md); the
+benchmark has had other arguments since. The merchant's inputs replay as before.
 
 ## Decisions
 

@@ -118,6 +118,7 @@ Filling the windows with 75M events on 7 threads took 50.0, 38.8 and 41.2 s of C
 
 - A request that arrives after a jump of time, and before the sweep has caught up, moves the edge itself. A step of 30 s over 1.5M entries
   took 27 and 125 ms. Scanning instead would be cheaper for one request, but not for the hundreds that wait with it. Per-key storage had no such step.
+  A [restore](restart.md#decisions) takes the step before its replica serves.
 - Values beyond 2^28 cost a second or third record and entry, and only the first is prefetched.
 - A table holds at most 32 GiB of records.
 
