@@ -39,6 +39,7 @@ An earlier round at a load of 150 to 240 took 35.4, 24.9 and 26.7 s.
 | A thread per partition, up to four per CPU. On 7 threads, 12 partitions take two rounds, and a thread that waits for the disk leaves its CPU idle | 2.2 and 2.6 s in two rounds, and a loss of 0.3 s in the most loaded one. It costs about 8% more CPU for cards |
 | The log is read during the restores | Not measured. The log reads at [0.7 GB/s](write-ahead-log.md), and that time followed the last partition |
 | The texts that the replay has loaded stay in memory, and the dictionary adopts them | A lookup takes one read from the start, and the texts are read once. Reading them is 8% of the cards' CPU time |
+| The dictionaries load in the background | Not timed. It matters for a stream whose windows need no scan |
 
 ## Roofline
 

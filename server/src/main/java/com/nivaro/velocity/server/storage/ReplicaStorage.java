@@ -59,6 +59,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final BackupStorage backupStorage;
     private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
     private final AtomicBoolean isMaintaining = new AtomicBoolean();
+    private final AtomicBoolean lacksDictionaries = new AtomicBoolean(true);
     private volatile long nextMaintenanceNanos = System.nanoTime();
 
     public ReplicaStorage(
@@ -174,6 +175,8 @@ public final class ReplicaStorage implements PartitionStorage {
             RestoredCheckpoint restored = tryCompute(Work.RESTORE, stored::restoreCheckpoint);
             if (restored != null) {
                 failuresByWork.clear();
+                lacksDictionaries.set(true);
+                startMaintenance();
                 shardExecutor.execute(() -> callback.accept(restored));
                 return;
             }
@@ -202,7 +205,7 @@ public final class ReplicaStorage implements PartitionStorage {
     /** A failed step changes nothing. Its retries take a bounded share of the time, since each can fill the disk. */
     private void runMaintenance() {
         long startNanos = System.nanoTime();
-        Boolean hasRun = tryCompute(Work.MAINTENANCE, stored.store()::tryRunMaintenance);
+        Boolean hasRun = tryCompute(Work.MAINTENANCE, this::tryRunMaintenanceStep);
         if (hasRun == null) {
             nextMaintenanceNanos = startNanos + MAINTENANCE_RETRY_FACTOR * (System.nanoTime() - startNanos);
         }
@@ -211,6 +214,15 @@ public final class ReplicaStorage implements PartitionStorage {
         } else {
             isMaintaining.set(false);
         }
+    }
+
+    /** If loading the dictionaries fails, the next checkpoint that needs them repeats it. */
+    private boolean tryRunMaintenanceStep() throws IOException {
+        if (lacksDictionaries.getAndSet(false)) {
+            stored.store().loadDictionaries();
+            return true;
+        }
+        return stored.store().tryRunMaintenance();
     }
 
     @Override

@@ -126,6 +126,14 @@ public final class PartitionStore implements AutoCloseable {
         });
     }
 
+    /** Loads the dictionaries before a checkpoint needs them, so that lookups take fewer reads. Lookups continue. */
+    public void loadDictionaries() throws IOException {
+        callWithLock(updateLock, current -> {
+            current.history().loadDictionaries();
+            return true;
+        });
+    }
+
     /**
      * Adds {@code cut}, which holds the changes since the previous checkpoint, atomically and durably. Does nothing if
      * the store is already at or beyond {@code point}, as it is after a newer checkpoint was received.

@@ -155,6 +155,11 @@ public final class HistoryStore implements AutoCloseable {
         });
     }
 
+    /** An update that changes no file; see {@link SegmentStore#loadDictionaries}. */
+    public void loadDictionaries() throws IOException {
+        segments.loadDictionaries(resources.appendPacer);
+    }
+
     /** Adds the records of a checkpoint, and drops the segments that have expired. */
     public void appendRecords(RecordGeneration records, RecordExpiry expiry, Committer committer) throws IOException {
         appendRecords(appender -> addGeneration(records, appender), expiry, committer);
