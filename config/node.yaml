@@ -43,7 +43,7 @@ secret_file: cluster-secret
 # Admin actions and refused requests, as JSON Lines. The node rotates the file.
 audit_log: /var/log/velocity/audit.jsonl
 
-# Off-heap memory for windows, recent records and filters; the default is half of the memory that the JVM heap leaves.
+# Off-heap memory for windows, recent records, dictionaries and filters; the default is 5/8 of the memory that the JVM heap leaves.
 # The JVM heap (3 GiB) comes on top. Give all nodes the same budget.
 #memory_budget: 16GiB
 

@@ -198,7 +198,7 @@ public record NodeConfig(
     private static long computeDefaultMemoryBudget() {
         long totalBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.max(totalBytes - Runtime.getRuntime().maxMemory(), totalBytes / 8) / 2;
+        return Math.max(totalBytes - Runtime.getRuntime().maxMemory(), totalBytes / 8) / 8 * 5;
     }
 
     private static String readText(Path file) {

@@ -29,7 +29,7 @@ import java.util.concurrent.Future;
 /** Opens a node's checkpoints and log, in parallel. */
 public final class NodeRecovery {
 
-    private static final int DICTIONARY_BUDGET_DIVISOR = 4;
+    private static final int DICTIONARY_BUDGET_DIVISOR = 5;
 
     /** Partitions that share the CPUs finish together, and one decodes while another waits for the disk. */
     private static final int THREADS_PER_CPU = 4;

@@ -107,7 +107,7 @@ record ClusterFiles(Path directory) {
                     .put("pin_threads", state.plan().pinsThreads())
                     .put("http_address", URI.create(node.httpUrl()).getAuthority());
             if (!config.has("memory_budget")) {
-                // A node's own default is half of the machine, which these nodes share.
+                // A node's own default is most of the machine, which these nodes share.
                 long totalBytes = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                         .getTotalMemorySize();
                 config.put("memory_budget", ((totalBytes / 2 / state.nodes().size()) >> 20) + "MiB");

@@ -13,7 +13,7 @@ public record SegmentOptions(int maxSegmentPages, long maxDictionaryBytes, int m
     private static final int MAX_SEGMENT_PAGES = (1 << BlockAddress.PAGE_BITS) - 4096;
 
     /** Segments of 256 MiB, because an incremental backup copies each open file again. */
-    public static final SegmentOptions DEFAULT = new SegmentOptions(1 << 16, 192L << 20, 64);
+    public static final SegmentOptions DEFAULT = new SegmentOptions(1 << 16, 384L << 20, 64);
 
     public SegmentOptions {
         if (maxSegmentPages < 1 || maxSegmentPages > MAX_SEGMENT_PAGES || maxDictionaryBytes < 1 || maxOpenFiles < 1) {

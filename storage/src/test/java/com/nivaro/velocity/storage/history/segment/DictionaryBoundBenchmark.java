@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.history.segment;
 
+import com.dynatrace.hash4j.hashing.Hashing;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -55,9 +56,10 @@ final class DictionaryBoundBenchmark implements IndexEntrySink {
         }
     }
 
+    /** Equal fingerprints would look like versions of one key, which end a group of rows early. */
     @Override
     public long computeFingerprint(byte[] array, int offset, int length) {
-        return 0;
+        return Hashing.komihash5_0().hashBytesToLong(array, offset, length);
     }
 
     @Override
