@@ -13,7 +13,7 @@ import javax.crypto.Cipher;
 import javax.crypto.spec.SecretKeySpec;
 
 /** AES-128-CMAC of RFC 4493 on the JDK's AES, because the JDK has no CMAC. Thread-safe. */
-final class AesCmac {
+public final class AesCmac {
     private static final int BLOCK_BYTES = 16;
     private static final BigInteger POLYNOMIAL = BigInteger.ONE.shiftLeft(128).or(BigInteger.valueOf(0x87));
     private static final int SLOT_COUNT = 64;
@@ -28,7 +28,7 @@ final class AesCmac {
     /** A {@code ThreadLocal} would create a cipher for every virtual thread. */
     private final AtomicReferenceArray<BlockCipher> idleCiphers = new AtomicReferenceArray<>(SLOT_COUNT * SLOT_STRIDE);
 
-    AesCmac(HashKey hashKey) {
+    public AesCmac(HashKey hashKey) {
         key = new SecretKeySpec(
                 new ByteWriter()
                         .writeLong(hashKey.low())
@@ -41,7 +41,7 @@ final class AesCmac {
         paddedBlockSubkey = doubleBlock(fullBlockSubkey);
     }
 
-    UUID computeHash(byte[] input, int start, int length) {
+    public UUID computeHash(byte[] input, int start, int length) {
         int slot = (int) (Thread.currentThread().getId() % SLOT_COUNT) * SLOT_STRIDE;
         BlockCipher idleCipher = idleCiphers.getAndSet(slot, null);
         BlockCipher cipher = idleCipher == null ? new BlockCipher(key) : idleCipher;
