@@ -71,6 +71,12 @@ against 24 bytes and 286 ns for tiers alone. One such merge of 1 billion entries
 (the table in `docs/history-index.md`): 0.37 fewer per key at 3.2 bits, 0.044 at 6.6 and 0.009 at 9. A read costs its owner about 100 µs with the switch of
 threads, so the extra 330 ns on three replicas pay from 0.01 saved reads. Base merges therefore run only below 9 bits per record, and not for time-ordered ids.
 
+## Deferring merges during a peak, which was deleted
+
+The policy could defer merges of over 16 million entries until an index had 24 runs, but nothing ever asked it to; commit `b91e4216` still has that code. By the figures above,
+deferring a tier saves a node about 80 ns per record, and the 8 further runs that it leaves on average cost its shards 90 ns, and more reads under a small budget, just at the peak. On a disk
+that is always congested, a signal from `IoScheduler` would hold every index at that limit. That scheduler already slows merges to 32 MiB/s. This is a calculation; no run compared them.
+
 ## Planes for time-ordered ids
 
 With UUIDv7 ids a node loaded every plane, although only the keys of decisions and of key state reach the filters.

@@ -216,7 +216,7 @@ public final class HistoryStore implements AutoCloseable {
             if (filterFailure instanceof DamagedStoreException) {
                 throw filterFailure;
             }
-            IndexChange merge = index.prepareMerge(this::isDeleted, false, resources.mergePacer, () -> isClosed);
+            IndexChange merge = index.prepareMerge(this::isDeleted, resources.mergePacer, () -> isClosed);
             return merge == null ? compaction.prepareStep() : new MergeUpdate(merge);
         } finally {
             maintenanceLock.unlock();

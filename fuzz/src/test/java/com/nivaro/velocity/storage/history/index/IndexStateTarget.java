@@ -34,7 +34,7 @@ public final class IndexStateTarget implements FuzzTarget {
         assertThat(state.listFiles())
                 .allSatisfy((name, _) -> assertThat(name).matches("index-[0-9a-f]{16}(-history)?"));
         LongPredicate isDeleted = address -> (address >>> AddressTable.SEGMENT_SHIFT) % 3 == 0;
-        MergeStep step = MergePolicy.DEFAULT.chooseStep(state, 0, isDeleted, false, true);
+        MergeStep step = MergePolicy.DEFAULT.chooseStep(state, 0, isDeleted, true);
         if (step != null) {
             assertThat(step.endFingerprint()).isGreaterThan(step.getStartFingerprint());
         }

@@ -10,14 +10,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses the next merge step from the state alone. {@code docs/history-index.md} gives the rules.
  *
- * @param sliceEntryCount the size of a step; a merge of more than half as many entries is large
+ * @param sliceEntryCount the size of a step
  */
 record MergePolicy(long sliceEntryCount) {
     static final MergePolicy DEFAULT = new MergePolicy(RunIndex.DEFAULT_STEP_ENTRY_COUNT);
 
     static final int MERGE_WIDTH = 8;
-    /** A peak defers large merges only below this number of runs, because each run slows every query. */
-    static final int MAX_DEFERRED_RUN_COUNT = 24;
 
     private static final int MAX_TIER_INPUT_COUNT = 32;
     /** The ratio of the largest to the smallest run of a tier. */
@@ -25,7 +23,6 @@ record MergePolicy(long sliceEntryCount) {
 
     private static final long MIN_TIER_ENTRY_COUNT = 1 << 12;
     private static final double MAX_DEAD_RATIO = 0.1;
-    private static final double MAX_DEFERRED_DEAD_RATIO = 0.25;
 
     /**
      * Returns null if no merge is due.
@@ -33,8 +30,7 @@ record MergePolicy(long sliceEntryCount) {
      * @param lacksFilterMemory whether fewer runs would save more in disk reads than merges into the base run cost
      */
     @Nullable
-    MergeStep chooseStep(
-            IndexState state, long newRunId, LongPredicate isDeleted, boolean isPeak, boolean lacksFilterMemory) {
+    MergeStep chooseStep(IndexState state, long newRunId, LongPredicate isDeleted, boolean lacksFilterMemory) {
         List<Run> runs = state.runs();
         long[] liveCounts =
                 runs.stream().mapToLong(run -> run.countLiveEntries(isDeleted)).toArray();
@@ -51,35 +47,21 @@ record MergePolicy(long sliceEntryCount) {
                 deadCount += run.addresses().countEntries() - liveCounts[i];
             }
         }
-        boolean defersLarge =
-                isPeak && runs.size() < MAX_DEFERRED_RUN_COUNT && deadCount <= MAX_DEFERRED_DEAD_RATIO * liveCount;
-        List<Run> inputs = List.of();
-        if (outputIndex < 0 && lacksFilterMemory && isBaseMergeDue(runs, liveCounts)) {
-            inputs = defersLarge && isLarge(liveCount)
-                    ? inputs
-                    : runs.subList(0, Math.min(runs.size(), MergeStep.MAX_INPUT_COUNT));
-        }
-        if (inputs.isEmpty()) {
-            inputs = findFullTier(runs, liveCounts, freeIndex, defersLarge);
-        }
+        List<Run> inputs = outputIndex < 0 && lacksFilterMemory && isBaseMergeDue(runs, liveCounts)
+                ? runs.subList(0, Math.min(runs.size(), MergeStep.MAX_INPUT_COUNT))
+                : findFullTier(runs, liveCounts, freeIndex);
         if (inputs.isEmpty() && outputIndex >= 0) {
-            return defersLarge
-                    ? null
-                    : MergeStep.continueMerge(
-                            runs.get(outputIndex), runs.subList(outputIndex + 1, freeIndex), sliceEntryCount);
+            return MergeStep.continueMerge(
+                    runs.get(outputIndex), runs.subList(outputIndex + 1, freeIndex), sliceEntryCount);
         }
         if (inputs.isEmpty() && deadCount > MAX_DEAD_RATIO * liveCount) {
             Run run = Collections.max(
                     runs,
                     Comparator.comparingLong(
                             each -> each.addresses().countEntries() - each.countLiveEntries(isDeleted)));
-            inputs = defersLarge && isLarge(run.countLiveEntries(isDeleted)) ? inputs : List.of(run);
+            inputs = List.of(run);
         }
         return inputs.isEmpty() ? null : MergeStep.startMerge(newRunId, inputs, isDeleted, sliceEntryCount);
-    }
-
-    private boolean isLarge(long entryCount) {
-        return entryCount > sliceEntryCount / 2;
     }
 
     /** Time-ordered ids skip old runs without filters, so they gain nothing from a base run. */
@@ -99,7 +81,7 @@ record MergePolicy(long sliceEntryCount) {
      * Returns the newest tier that has enough runs, or an empty list. As in Lucene's {@code LogMergePolicy}, a tier ends
      * with the last run that is near the largest remaining one in size, so it includes the smaller runs before that.
      */
-    private List<Run> findFullTier(List<Run> runs, long[] liveCounts, int firstIndex, boolean defersLarge) {
+    private static List<Run> findFullTier(List<Run> runs, long[] liveCounts, int firstIndex) {
         List<Run> inputs = List.of();
         for (int start = firstIndex; start < runs.size(); ) {
             long maxCount = Arrays.stream(liveCounts, start, runs.size()).max().orElseThrow();
@@ -107,12 +89,8 @@ record MergePolicy(long sliceEntryCount) {
             while (Math.max(liveCounts[end - 1], MIN_TIER_ENTRY_COUNT) * TIER_SPAN < maxCount) {
                 end--;
             }
-            int inputEnd = Math.min(end, start + MAX_TIER_INPUT_COUNT);
-            if (end - start >= MERGE_WIDTH
-                    && !(defersLarge
-                            && isLarge(
-                                    Arrays.stream(liveCounts, start, inputEnd).sum()))) {
-                inputs = runs.subList(start, inputEnd);
+            if (end - start >= MERGE_WIDTH) {
+                inputs = runs.subList(start, Math.min(end, start + MAX_TIER_INPUT_COUNT));
             }
             start = end;
         }

@@ -122,13 +122,12 @@ public final class RunIndex implements AutoCloseable {
      * none is due, or once {@code isCancelled} holds. The change must be published or closed before the next call.
      *
      * @param isDeleted whether the deletion of a block address's segment is committed
-     * @param isPeak defers large merges
      */
-    public @Nullable IndexChange prepareMerge(
-            LongPredicate isDeleted, boolean isPeak, Pacer pacer, BooleanSupplier isCancelled) throws IOException {
+    public @Nullable IndexChange prepareMerge(LongPredicate isDeleted, Pacer pacer, BooleanSupplier isCancelled)
+            throws IOException {
         long salt = registry.reserveSalt();
         try (IndexLookup pin = openLookup()) {
-            MergeStep step = mergePolicy.chooseStep(pin.getState(), salt, isDeleted, isPeak, filterCache.lacksMemory());
+            MergeStep step = mergePolicy.chooseStep(pin.getState(), salt, isDeleted, filterCache.lacksMemory());
             if (step == null) {
                 return null;
             }
@@ -147,9 +146,9 @@ public final class RunIndex implements AutoCloseable {
         }
     }
 
-    /** Returns the number of entries that the next due merge has yet to write, whether or not a peak defers it. */
+    /** Returns the number of entries that the next due merge has yet to write. */
     public long countMergeBacklog(LongPredicate isDeleted) {
-        MergeStep step = mergePolicy.chooseStep(getState(), 0, isDeleted, false, filterCache.lacksMemory());
+        MergeStep step = mergePolicy.chooseStep(getState(), 0, isDeleted, filterCache.lacksMemory());
         return step == null ? 0 : step.countRemainingEntries();
     }
 

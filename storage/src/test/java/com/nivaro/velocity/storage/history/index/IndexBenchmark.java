@@ -67,7 +67,7 @@ public final class IndexBenchmark {
             long addedNanos = THREADS.getCurrentThreadCpuTime();
             fixture.commitRun();
             long writtenNanos = THREADS.getCurrentThreadCpuTime();
-            fixture.mergeAll(false);
+            fixture.mergeAll();
             fixture.loadFilters();
             addNanos += addedNanos - startNanos;
             writeNanos += writtenNanos - addedNanos;
@@ -131,7 +131,7 @@ public final class IndexBenchmark {
     private long addBaseRun(long recordCount) throws IOException {
         fixture.cache.setBudgetBytes(0);
         long startNanos = THREADS.getCurrentThreadCpuTime();
-        int stepCount = fixture.mergeAll(false);
+        int stepCount = fixture.mergeAll();
         System.out.printf(
                 Locale.ROOT,
                 "base merge: %s steps, %.1f ns per record%n",
@@ -140,7 +140,7 @@ public final class IndexBenchmark {
         long addedCount = 0;
         for (; addedCount < recordCount / 16; addedCount += CHECKPOINT_RECORD_COUNT) {
             fixture.addRun(recordCount + addedCount, CHECKPOINT_RECORD_COUNT);
-            fixture.mergeAll(false);
+            fixture.mergeAll();
         }
         return addedCount;
     }
@@ -164,7 +164,7 @@ public final class IndexBenchmark {
     /** Without filters, each absent key reads a page of each run. */
     private void reportLookups() throws IOException {
         fixture.cache.setBudgetBytes(0);
-        fixture.mergeAll(false);
+        fixture.mergeAll();
         fixture.loadFilters();
         for (int batchSize : new int[] {16, 1, 4, 16, 1, 4, 16, 1, 4, 16}) {
             long startCpuNanos = THREADS.getCurrentThreadCpuTime();

@@ -90,7 +90,7 @@ final class IndexDamageTest {
             Files.write(file, new byte[(int) Files.size(file)]);
             fixture.addRun(KEY_COUNT, KEY_COUNT);
             fixture.cache.setBudgetBytes(0);
-            assertThatThrownBy(() -> fixture.mergeAll(false)).isInstanceOf(DamagedStoreException.class);
+            assertThatThrownBy(() -> fixture.mergeAll()).isInstanceOf(DamagedStoreException.class);
             assertThat(fixture.index.getState().countRuns()).isEqualTo(2);
         }
     }

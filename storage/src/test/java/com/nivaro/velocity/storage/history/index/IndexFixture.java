@@ -77,21 +77,21 @@ final class IndexFixture implements AutoCloseable {
     }
 
     @Nullable
-    IndexChange prepareMerge(boolean isPeak) throws IOException {
-        return index.prepareMerge(isDeleted, isPeak, UNLIMITED, () -> false);
+    IndexChange prepareMerge() throws IOException {
+        return index.prepareMerge(isDeleted, UNLIMITED, () -> false);
     }
 
-    boolean tryMergeStep(boolean isPeak) throws IOException {
-        IndexChange change = prepareMerge(isPeak);
+    boolean tryMergeStep() throws IOException {
+        IndexChange change = prepareMerge();
         if (change != null) {
             commitChange(change);
         }
         return change != null;
     }
 
-    int mergeAll(boolean isPeak) throws IOException {
+    int mergeAll() throws IOException {
         int stepCount = 0;
-        while (tryMergeStep(isPeak)) {
+        while (tryMergeStep()) {
             stepCount++;
         }
         return stepCount;

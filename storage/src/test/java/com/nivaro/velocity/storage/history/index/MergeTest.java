@@ -25,7 +25,7 @@ final class MergeTest {
         try (var fixture = new IndexFixture(directory, Long.MAX_VALUE)) {
             for (int run = 1; run <= 65; run++) {
                 fixture.addRun(run * 5000L, 5000);
-                fixture.mergeAll(false);
+                fixture.mergeAll();
                 assertThat(fixture.index.getState().countRuns()).isEqualTo(run / 64 + run / 8 % 8 + run % 8);
             }
         }
@@ -36,10 +36,10 @@ final class MergeTest {
         try (var fixture = createSlicedFixture(0)) {
             fixture.addRun(0, 100_000);
             fixture.addRun(100_000, 100_000);
-            assertThat(fixture.mergeAll(false)).isEqualTo(10);
+            assertThat(fixture.mergeAll()).isEqualTo(10);
             fixture.addRun(200_000, 25_000);
             assertThat(fixture.index.countMergeBacklog(fixture.isDeleted)).isEqualTo(225_000);
-            while (fixture.tryMergeStep(false)) {
+            while (fixture.tryMergeStep()) {
                 assertThat(fixture.index.getState().countEntries()).isLessThan(225_000 + 25_000 + SLICE_ENTRY_COUNT);
                 fixture.reopenIndex();
             }
@@ -50,29 +50,18 @@ final class MergeTest {
     }
 
     @Test
-    void defersLargeMergesDuringAPeakUntilRunsAreTooMany() throws IOException {
-        try (var fixture = createSlicedFixture(Long.MAX_VALUE)) {
-            for (int run = 1; run < MergePolicy.MAX_DEFERRED_RUN_COUNT; run++) {
-                fixture.addRun(run * 2000L, 2000);
-                assertThat(fixture.mergeAll(true)).isZero();
-            }
-            fixture.addRun(0, 2000);
-            fixture.mergeAll(true);
-            assertThat(fixture.index.getState().countRuns()).isOne();
-        }
-    }
-
-    @Test
-    void mergesSmallRunsWhileAPeakPausesALargeMerge() throws IOException {
+    void mergesSmallRunsBetweenTheStepsOfALargeMerge() throws IOException {
         try (var fixture = createSlicedFixture(0)) {
             fixture.addRun(0, 30_000);
             fixture.addRun(30_000, 30_000);
-            fixture.tryMergeStep(false);
+            fixture.tryMergeStep();
             for (int run = 0; run < 8; run++) {
                 fixture.addRun(60_000L + run, 1);
             }
-            assertThat(fixture.mergeAll(true)).isOne();
-            assertThat(fixture.mergeAll(false)).isEqualTo(2);
+            int runCount = fixture.index.getState().countRuns();
+            assertThat(fixture.tryMergeStep()).isTrue();
+            assertThat(fixture.index.getState().countRuns()).isEqualTo(runCount - 7);
+            assertThat(fixture.mergeAll()).isEqualTo(2);
             assertThat(fixture.index.getState().countRuns()).isEqualTo(2);
         }
     }
@@ -84,12 +73,12 @@ final class MergeTest {
             fixture.addRun(80_000, 80_000);
             var checkCount = new AtomicInteger();
             assertThat(fixture.index.prepareMerge(
-                            fixture.isDeleted, false, IndexFixture.UNLIMITED, () -> checkCount.incrementAndGet() > 30))
+                            fixture.isDeleted, IndexFixture.UNLIMITED, () -> checkCount.incrementAndGet() > 30))
                     .isNull();
             assertThat(Directories.listChildren(directory)).hasSize(3);
             fixture.deleteUnusedFiles();
             assertThat(Directories.listChildren(directory)).hasSize(2);
-            assertThat(fixture.mergeAll(false)).isOne();
+            assertThat(fixture.mergeAll()).isOne();
         }
     }
 
@@ -125,7 +114,7 @@ final class MergeTest {
                 fixture.commitRun();
                 fixture.deletedSegments.add(segment - retainedSegmentCount);
                 fixture.commitState(fixture.index.getState().dropDeadRuns(fixture.isDeleted));
-                fixture.mergeAll(false);
+                fixture.mergeAll();
                 assertThat(fixture.index.getState().countEntries()).isLessThanOrEqualTo(retainedSegmentCount * 1100);
             }
         }

@@ -36,7 +36,7 @@ final class RunIndexModelTest {
                 runOperation(seed);
                 checkKeys(12);
             }
-            fixture.mergeAll(false);
+            fixture.mergeAll();
             fixture.loadFilters();
             checkKeys(1000);
             fixture.verifyFiles();
@@ -51,9 +51,9 @@ final class RunIndexModelTest {
 
     private void runOperation(long seed) throws IOException {
         switch (random.nextInt(12)) {
-            case 0, 1, 2 -> fixture.tryMergeStep(random.nextBoolean());
+            case 0, 1, 2 -> fixture.tryMergeStep();
             case 3 -> {
-                IndexChange change = fixture.prepareMerge(false);
+                IndexChange change = fixture.prepareMerge();
                 addRun(seed);
                 deleteSegment();
                 if (change != null && random.nextInt(3) == 0) {

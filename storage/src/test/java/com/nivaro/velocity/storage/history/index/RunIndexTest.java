@@ -122,7 +122,7 @@ final class RunIndexTest {
                     fixture.addEntry(IndexFixture.createFingerprint(idTime), idTime, run);
                 }
                 fixture.commitRun();
-                fixture.mergeAll(false);
+                fixture.mergeAll();
                 assertThat(fixture.mayContain(1, nowMillis)).isFalse();
                 assertThat(fixture.mayContain(1, nowMillis + 600_000)).isFalse();
             }
@@ -141,7 +141,7 @@ final class RunIndexTest {
                 fixture.addRun(run * 100L, 100);
             }
             try (IndexLookup lookup = fixture.index.openLookup()) {
-                fixture.mergeAll(false);
+                fixture.mergeAll();
                 assertThat(Directories.listChildren(directory)).hasSize(9);
                 assertThat(lookup.findCandidates(IndexFixture.createFingerprint(5), NO_TIME)
                                 .readNextAddress())
@@ -183,7 +183,7 @@ final class RunIndexTest {
             fixture.addRun(0, 500);
             var random = new Random(1);
             List<Future<?>> tasks = Stream.<Callable<?>>of(
-                            () -> fixture.tryMergeStep(false),
+                            () -> fixture.tryMergeStep(),
                             () -> {
                                 fixture.cache.setBudgetBytes(random.nextInt(1 << random.nextInt(18)));
                                 return fixture.cache.rebalance(IndexFixture.UNLIMITED);
