@@ -53,6 +53,8 @@ class FeedExpiryTest {
         expectedOffsets.add(addGuardedAppends(1, NOW));
         addGuardedAppends(4000, NOW - 1);
 
+        assertThat(readOffsets(0, NOW)).hasSize(54_008);
+        advanceLogTime(NOW + RETENTION_MILLIS - 1);
         for (long skipCount : new long[] {0, 1, 4095, 4096, 20_000, 40_001, 40_002, 50_008}) {
             requestCount = 0;
             // An outcome's offset is its number plus 1, since the log has no other command.
@@ -62,7 +64,18 @@ class FeedExpiryTest {
                             .toList());
             assertThat(requestCount).as("211 requests without spans").isLessThan(90);
         }
-        assertThat(readOffsets(0, NOW)).hasSize(54_008);
+    }
+
+    @Test
+    void skipsNoOutcomeWhileOnlyTheClockOfTheReadHasJumped() {
+        long offset = addGuardedAppends(1, NOW);
+        long jumpedTime = NOW + 7_200_000;
+        assertThat(readOffsets(0, jumpedTime)).containsExactly(offset);
+
+        ByteWriter entry = TestReplica.beginEntry(NOW);
+        replica.getState().writeTimeStepCommand(jumpedTime, entry);
+        replica.applyEntry(entry, null);
+        assertThat(readOffsets(0, jumpedTime)).containsExactly(offset);
     }
 
     @Test
@@ -71,13 +84,19 @@ class FeedExpiryTest {
         addGuardedAppends(1, NOW);
         addPermanentOutcome();
         long expiryTime = NOW + RETENTION_MILLIS;
+        advanceLogTime(expiryTime - 1);
         assertThat(readPlainPage(0, expiryTime - 1)).isEqualTo(3);
+        advanceLogTime(expiryTime);
         assertThat(readPlainPage(0, expiryTime)).isEqualTo(1);
         assertThatThrownBy(() -> readPlainPage(1, expiryTime))
                 .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_TOKEN)
                 .hasMessageContaining("upgrade");
         assertThat(readPlainPage(2, expiryTime)).isEqualTo(1);
         assertThat(readPlainPage(3, expiryTime)).isZero();
+    }
+
+    private void advanceLogTime(long time) {
+        replica.applyEntry(TestReplica.beginEntry(time), null);
     }
 
     private int readPlainPage(long skipCount, long asOf) {

@@ -40,7 +40,8 @@ class OutcomeExpiryTest {
                     """);
             cluster.startAllNodes();
             try (VelocityClient client = cluster.connectClient()) {
-                appendEvents(client, "kept1-", 1, System.currentTimeMillis());
+                long keptTime = System.currentTimeMillis();
+                appendEvents(client, "kept1-", 1, keptTime);
                 long expiringTime = System.currentTimeMillis() - RETENTION_MILLIS + LIFETIME_MILLIS;
                 appendEvents(client, "early-", 600, expiringTime);
                 appendEvents(client, "kept2-", 2, System.currentTimeMillis());
@@ -53,6 +54,8 @@ class OutcomeExpiryTest {
                         () -> client.readEvent(STREAM, "c1", "late-0", ReadOptions.DEFAULTS)
                                         .event()
                                 == null);
+                // The feed follows log time, which this duplicate advances.
+                appendEvents(client, "kept1-", 1, keptTime);
 
                 List<String> eventIds = new ArrayList<>();
                 String endCursor = readToEnd(client, null, eventIds);

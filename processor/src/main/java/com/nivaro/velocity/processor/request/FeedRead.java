@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -70,7 +71,7 @@ final class FeedRead implements PreparedRead {
 
     @Override
     public @Nullable VelocityException findRefusal(byte[] @Nullable [] stored, long asOf) {
-        return isPlainClient && isDecided(0) && findOutcome(stored[0], asOf) == null
+        return isPlainClient && isDecided(0) && findOutcome(stored[0]) == null
                 ? new VelocityException(
                         ErrorCode.INVALID_TOKEN,
                         "the next outcome has expired with its event, and this client cannot skip it; upgrade it, and keep its cursor")
@@ -82,11 +83,11 @@ final class FeedRead implements PreparedRead {
         List<byte[]> page = new ArrayList<>();
         List<Long> expiredCounts = new ArrayList<>();
         int pageBytes = 0;
-        long expiredCount = countExpiredInSpan(stored, asOf);
+        long expiredCount = countExpiredInSpan(stored);
         // The loss may have been applied while the read waited.
         int endIndex = findForkRefusal() == null ? limit : 0;
         for (long index = expiredCount; index < endIndex && isDecided(index) && pageBytes < MAX_PAGE_BYTES; index++) {
-            byte[] outcome = findOutcome(stored[(int) index], asOf);
+            byte[] outcome = findOutcome(stored[(int) index]);
             if (outcome == null && !isPlainClient && canExpire()) {
                 expiredCount++;
                 continue;
@@ -109,10 +110,10 @@ final class FeedRead implements PreparedRead {
     }
 
     /** Returns how many outcomes from the first are in a span that has expired. */
-    private long countExpiredInSpan(byte[] @Nullable [] stored, long asOf) {
+    private long countExpiredInSpan(byte[] @Nullable [] stored) {
         for (int index = keys.length - 1; index >= limit; index--) {
             byte[] span = stored[index];
-            if (span != null && isDecided(0) && FeedRecord.getLatestTime(span) <= getExpiredTime(asOf)) {
+            if (span != null && isDecided(0) && FeedRecord.getLatestTime(span) <= getExpiredTime()) {
                 long spanLength = 1L << getSpanLevel(index);
                 return spanLength - (skipCount & (spanLength - 1));
             }
@@ -124,8 +125,8 @@ final class FeedRead implements PreparedRead {
         return index < components.feed().getCount(streamId) - skipCount;
     }
 
-    private byte @Nullable [] findOutcome(byte @Nullable [] value, long asOf) {
-        return FeedRecord.findOutcome(value, getExpiredTime(asOf));
+    private byte @Nullable [] findOutcome(byte @Nullable [] value) {
+        return FeedRecord.findOutcome(value, getExpiredTime());
     }
 
     private int getSpanLevel(int keyIndex) {
@@ -136,8 +137,10 @@ final class FeedRead implements PreparedRead {
         return components.progress().getHorizon().canExpire(getStream());
     }
 
-    private long getExpiredTime(long asOf) {
-        return components.progress().getHorizon().getExpiredTime(getStream(), asOf);
+    /** A cursor skips an outcome for good, so this uses log time: after a jump, the read's time is ahead of the expiry. */
+    private long getExpiredTime() {
+        ApplyProgress progress = components.progress();
+        return progress.getHorizon().getExpiredTime(getStream(), progress.getLogTime());
     }
 
     private StreamDefinition getStream() {
