@@ -80,8 +80,10 @@ public record PreparedAppend(
             return false;
         }
         EventRecord original = EventRecord.decode(stored[0]);
-        if (original.time() <= horizon.getExpiredTime(stream, timeMillis)) {
-            if (time > original.conflictTime()) {
+        long expiredTime = horizon.getExpiredTime(stream, timeMillis);
+        if (original.time() <= expiredTime) {
+            // A record whose conflict time has expired too is absent, whether or not this replica has deleted it yet.
+            if (time > original.conflictTime() || original.conflictTime() <= expiredTime) {
                 return false;
             }
         } else if (repeatsRequest(original, guard)) {
