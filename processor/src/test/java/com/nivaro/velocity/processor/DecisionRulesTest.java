@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.decision.DecisionEvaluator;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.FieldValues;
+import com.nivaro.velocity.processor.format.KeyStateRecord;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -154,14 +155,16 @@ class DecisionRulesTest {
         DecisionBody body = DecisionBody.decode(requests.encodeDecision("listed", "", "4000", "e1", Map.of()));
         StreamDefinition stream = requests.getStream();
         try (PartitionComponents components = PartitionComponents.createEmpty(SCHEMA, 0, 1, 1)) {
+            FieldValues event = new FieldValues(stream.fields());
+            FieldValues state = new FieldValues(stream.stateFields());
+            byte[] fields = {};
             DecisionEvaluator evaluator = new DecisionEvaluator(
-                    stream,
-                    components.windows().getWindows(0, 0).getResults(),
-                    new FieldValues(stream.fields()),
-                    new FieldValues(stream.stateFields()));
+                    stream, components.windows().getWindows(0, 0).getResults(), event, state);
             long lowestBytes = Long.MAX_VALUE;
             for (int round = 0; round < 10; round++) {
                 long startBytes = threads.getCurrentThreadAllocatedBytes();
+                event.loadFields(fields, 0, 0);
+                KeyStateRecord.loadFields(KeyStateRecord.EMPTY, state);
                 DecisionEvaluator.Verdict verdict = evaluator.evaluateDecision(body, MIDNIGHT, MIDNIGHT, false);
                 lowestBytes = Math.min(lowestBytes, threads.getCurrentThreadAllocatedBytes() - startBytes);
                 assertThat(verdict.isApproved()).isTrue();

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordGeneration;
@@ -13,12 +14,16 @@ import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
+import java.io.FilenameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,6 +31,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionStoreTest {
+    private static final FilenameFilter INDEX_FILES = (_, name) -> name.startsWith("index-");
+
     @TempDir
     Path directory;
 
@@ -145,6 +152,40 @@ class PartitionStoreTest {
                 fixture.reopenStore();
                 assertResetAndUsable(fixture);
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"segment-.*", "dictionary-.*", "index-.*", "window-.*"})
+    void scrubFindsAFlippedBitInEveryKindOfFile(String nameRegex) throws IOException {
+        try (var fixture = new StoreFixture(directory, 5_000)) {
+            fixture.writeCheckpointsThrough(1);
+            var pacer = new Pacer(Long.MAX_VALUE);
+            fixture.store.verifyFiles(pacer);
+            StoreFixture.flipByte(fixture.findLargestFile(nameRegex), 10);
+            assertThatThrownBy(() -> fixture.store.verifyFiles(pacer)).isInstanceOf(DamagedStoreException.class);
+        }
+    }
+
+    @Test
+    void changesNothingIfTheStoreClosesDuringAMerge() throws Exception {
+        try (var fixture = new StoreFixture(directory, 5_000);
+                ExecutorService thread = Executors.newSingleThreadExecutor()) {
+            fixture.writeCheckpointsThrough(8);
+            int fileCount = fixture.findFiles("index-.*").size();
+            Future<Boolean> merge = thread.submit(fixture.store::tryRunMaintenance);
+            while (!merge.isDone()
+                    && fixture.getRoot().resolve("store-1").toFile().list(INDEX_FILES).length == fileCount) {
+                Thread.onSpinWait();
+            }
+            fixture.store.close();
+            assertThat(catchThrowable(merge::get))
+                    .satisfiesAnyOf(
+                            failure -> assertThat(failure).isNull(),
+                            failure -> assertThat(failure).hasMessageContaining("is closed"));
+            fixture.reopenStore();
+            assertThat(fixture.store.wasDamaged()).isFalse();
+            fixture.assertStateAt(8);
         }
     }
 

@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -52,6 +53,11 @@ class SegmentExpiryTest {
         }
         fixture.reopenStore();
         assertThat(findEvent(0, "119-0")).isNull();
+        fixture.loadFilters(1 << 20);
+        assertThat(IntStream.range(0, 100)
+                        .filter(hour -> fixture.mayContain(TestRecords.createEventKey(0, hour + "-0"))))
+                .as("expired ids that the filters still match")
+                .hasSizeLessThan(15);
 
         fixture.writeRecords(createExpiry(START + 229 * HOUR + RETENTION), _ -> {});
 
@@ -77,6 +83,18 @@ class SegmentExpiryTest {
         assertThat(findEvent(0, "e")).isNull();
         assertThat(findEvent(1, "e")).isNotNull();
         assertThat(fixture.store.readRecords(permanentKeys)).doesNotContainNull();
+    }
+
+    @Test
+    void deletesTheEventsOfEarlierCheckpointsOnceARetentionIsAddedOrShortened() throws IOException {
+        fixture.writeRecords(RecordExpiry.NONE, records -> putEvent(records, 0, "first", START));
+        fixture.writeRecords(createExpiry(START + HOUR), records -> putEvent(records, 0, "second", START + HOUR));
+        fixture.reopenStore();
+
+        var shortened = new RecordExpiry.Stream(HOUR, START);
+        fixture.writeRecords(new RecordExpiry(START + HOUR, 0, 0, List.of(shortened)), _ -> {});
+        assertThat(findEvent(0, "first")).isNull();
+        assertThat(findEvent(0, "second")).isNotNull();
     }
 
     @Test

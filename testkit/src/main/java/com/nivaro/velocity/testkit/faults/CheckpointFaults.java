@@ -11,7 +11,9 @@ import java.util.regex.Pattern;
 
 /** Kills a node while the files of a checkpoint are being written or received. */
 final class CheckpointFaults {
-    private static final Pattern STORE_FILE = Pattern.compile("partition-\\d+/store-\\d+/.+");
+    /** Excludes index files, which merges write too. */
+    private static final Pattern CHECKPOINT_FILE = Pattern.compile("partition-\\d+/store-\\d+/(segment|window)-.+");
+
     private static final Pattern INCOMING_FILE = Pattern.compile("partition-\\d+/incoming/.+");
     private static final int CHECKPOINT_ATTEMPT_COUNT = 5;
     private static final Duration CHECKPOINT_TIMEOUT = Duration.ofSeconds(2);
@@ -25,7 +27,7 @@ final class CheckpointFaults {
         for (int attempt = 0; attempt < CHECKPOINT_ATTEMPT_COUNT; attempt++) {
             target.probe().requestCheckpoint();
             if (killWhileFileExists(
-                    target, target.node(), STORE_FILE, CheckpointFaults::isUncommitted, CHECKPOINT_TIMEOUT)) {
+                    target, target.node(), CHECKPOINT_FILE, CheckpointFaults::isUncommitted, CHECKPOINT_TIMEOUT)) {
                 target.supervisor().startNode(target.getNodeId());
                 return Injection.createHit("with a file that the manifest does not cover yet");
             }
