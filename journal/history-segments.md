@@ -73,6 +73,33 @@ These were compared in concurrent runs, whose baseline was 520 to 650 ns. None w
 | 512 buffered rows instead of 2,048 | Within 4%. It allocates 5 heap bytes per event instead of 14, and writes 0.2 bytes more |
 | Trying the prefetched entry before probing again (alternating runs) | No difference |
 
+## Memory for dictionaries
+
+The figures above have 192 MiB per partition, which no default node of up to 32 GiB granted. `DictionaryBoundBenchmark` gives the bytes at rest after 30 million events
+in a partition, one run each. It counts an index entry as the 8.4 bytes that the real index takes, which adds 1.2 to the figures above.
+
+| Default node | Partitions | An eighth of the budget, up to 192 MiB; strings may take half | Now |
+|---|---:|---|---|
+| 16 GiB | 6 / 12 / 18 | 48.0 / 47.1 / 46.6 | 43.5 / 43.3 / 41.8 |
+| 32 GiB | 6 / 12 / 18 | 45.5 / 43.2 / 44.2 | 42.5 / 40.7 / 39.8 |
+
+A dictionary that fills is written again for every segment, so what matters is whether all keys fit. The options below have 18 partitions. They were measured while the benchmark gave every
+key one fingerprint, which ended groups early and **added about 1.5 bytes** to each; a comparison with `SegmentBenchmark` exposed that.
+
+| Option | At 92 MiB, which is twice the earlier bound | At 192 MiB |
+|---|---:|---:|
+| Strings may take half | 46.3 | 41.3 |
+| A quarter | 46.0 | |
+| An eighth | 44.0 | 42.5 |
+| **A sixteenth, or what exceeds 128 MiB** | 43.5 | 41.3 |
+| Half, and a full dictionary is never replaced | 44.5 | |
+
+The last one was rejected because its keys would go stale, and new keys would have no links. The 128 MiB suit about 3.5 million keys per partition; a share that follows the previous dictionary's
+keys would suit any number, and was not built.
+
+The first change gave dictionaries a quarter of the budget. By calculation, that left a node of 16 GiB no filters beside a full window at 250,000/s, which costs 8 reads per event. So the default budget rose
+from half to five eighths of the memory that the heap leaves, and dictionaries get a fifth of it. Filters then have about 1.3 GiB on that node, against 0.7 before. No node ran with these limits.
+
 ## Decisions
 
 - **The incomplete block is in the manifest.** Padding each checkpoint to a page would cost 4 KiB per file for a few records. Filling the page later would
