@@ -85,7 +85,10 @@ final class StoreCrashRun implements AutoCloseable {
         } else if (action < 10) {
             replica.restart(random.nextBoolean());
         } else if (action < 20) {
-            replica.copyFrom(peer);
+            // A repeated transfer resumes from the files of a failed one.
+            do {
+                replica.copyFrom(peer);
+            } while (random.nextBoolean());
         } else if (action < 25) {
             replica.runWithFault("snapshot", replica::replaceSnapshot);
         } else if (action < 30) {

@@ -178,6 +178,9 @@ public final class CheckpointStorage implements AutoCloseable {
             Manifest.createEmpty(partition, context.history().createEmptyState(partitionCount))
                     .writeTo(temporaryDirectory, context.writePacer());
             Directories.renameDurably(temporaryDirectory, paths.root());
+        } else {
+            // An earlier attempt may have ended between that rename and its sync.
+            Directories.syncPath(directory);
         }
         try {
             var store = new PartitionStore(partition, paths, context, wasDamaged);

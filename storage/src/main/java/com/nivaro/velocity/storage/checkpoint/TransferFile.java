@@ -12,6 +12,7 @@ import com.nivaro.velocity.storage.migration.ReleasedManifest;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Pattern;
 
@@ -70,7 +71,21 @@ public record TransferFile(String name, long byteCount) {
                 }
                 content.write(block);
             }
+            finishOrDelete(content, path);
+        }
+    }
+
+    /** After a failed fsync, the page cache can hold bytes that no later fsync writes, so no attempt may resume from them. */
+    private static void finishOrDelete(DirectOutputStream content, Path path) throws IOException {
+        try {
             content.finishFile();
+        } catch (IOException failure) {
+            try {
+                Files.delete(path);
+            } catch (IOException cleanupFailure) {
+                failure.addSuppressed(cleanupFailure);
+            }
+            throw failure;
         }
     }
 
