@@ -54,19 +54,28 @@ final class Simulation implements AutoCloseable {
         return runSeed(seed, hasMoves, false, trace);
     }
 
+    static Result runSeed(long seed, boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
+        return runSeed(seed, hasMoves, hasSchemaChanges, false, trace);
+    }
+
     /**
      * Runs random traffic and faults on a random cluster, then checks everything.
      *
      * @param hasMoves whether the cluster has spare machines, and its map changes during the faults
      * @param hasSchemaChanges whether the schema changes during the faults, with backfills
+     * @param forcesRealStore whether the replicas use the real store even if the seed is not a multiple of 4
      * @param trace gets a line for each fault, and after a failure for each exchange
      * @throws InvariantViolation if the run fails
      */
-    static Result runSeed(long seed, boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
+    static Result runSeed(
+            long seed, boolean hasMoves, boolean hasSchemaChanges, boolean forcesRealStore, Consumer<String> trace) {
         SplittableRandom random = new SplittableRandom(seed);
         ClusterSettings settings = ClusterSettings.createRandom(random);
         if (hasMoves) {
             settings = settings.withNodeCounts(random.nextInt(4) == 0 ? 6 : 3, random.nextInt(6, 10));
+        }
+        if (forcesRealStore || seed % 4 == 0) {
+            settings = settings.withRealStore();
         }
         trace.accept(settings.toString());
         try (Simulation simulation = new Simulation(settings, random)) {

@@ -23,6 +23,9 @@ class RandomFaultsTest {
                         "suspensions",
                         "disks_restored_after_shutdown",
                         "repaired_checkpoints",
+                        "store_transfers",
+                        "store_maintenance_steps",
+                        "crashed_store_checkpoints",
                         "old_and_wiped_disks",
                         "wiped_replica_sets",
                         "accepted_data_losses");

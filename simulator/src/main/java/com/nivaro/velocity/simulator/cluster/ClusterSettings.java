@@ -13,6 +13,7 @@ import java.util.SplittableRandom;
  * @param nodeCount these, and the spare machines that replicas can move to
  * @param maxShardCount each start of a node picks from 1 to this many shards
  * @param retainedEntryCount how many entries before its checkpoint a log keeps for a lagging peer
+ * @param hasRealStore whether the replicas use the real store on a simulated file system, instead of a model
  */
 public record ClusterSettings(
         int partitionCount,
@@ -21,7 +22,8 @@ public record ClusterSettings(
         RaftOptions raftOptions,
         EngineOptions engineOptions,
         int initialNodeCount,
-        int nodeCount) {
+        int nodeCount,
+        boolean hasRealStore) {
     /** Production limits, with one partition preferring each node. */
     public static final ClusterSettings DEFAULTS =
             new ClusterSettings(3, 1, Integer.MAX_VALUE, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS);
@@ -33,7 +35,7 @@ public record ClusterSettings(
             int retainedEntryCount,
             RaftOptions raftOptions,
             EngineOptions engineOptions) {
-        this(partitionCount, maxShardCount, retainedEntryCount, raftOptions, engineOptions, 3, 3);
+        this(partitionCount, maxShardCount, retainedEntryCount, raftOptions, engineOptions, 3, 3, false);
     }
 
     public ClusterSettings withNodeCounts(int initialCount, int totalCount) {
@@ -44,7 +46,20 @@ public record ClusterSettings(
                 raftOptions,
                 engineOptions,
                 initialCount,
-                totalCount);
+                totalCount,
+                hasRealStore);
+    }
+
+    public ClusterSettings withRealStore() {
+        return new ClusterSettings(
+                partitionCount,
+                maxShardCount,
+                retainedEntryCount,
+                raftOptions,
+                engineOptions,
+                initialNodeCount,
+                nodeCount,
+                true);
     }
 
     /** Picks limits that are often tiny, so that a short run reaches storage reads, flow control and transfers. */

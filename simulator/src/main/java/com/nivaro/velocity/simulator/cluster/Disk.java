@@ -7,6 +7,7 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.quorum.Configuration;
+import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,7 +88,7 @@ public final class Disk {
     /** Damages the checkpoints that exist, or undoes that. */
     public void setCheckpointsDamaged(boolean isDamaged) {
         files.forEach(replica -> replica.hasDamagedCheckpoint =
-                isDamaged && replica.checkpoint.point().index() > 0);
+                isDamaged && replica.store.getPoint().index() > 0);
     }
 
     public void takeBackup() {
@@ -104,8 +105,9 @@ public final class Disk {
         replaceFiles(0, cluster.getMetadata().getInitialLayout(), createEmptyFiles());
     }
 
-    /** Removes the marker of a stopped node, as a reboot does. */
+    /** Removes the marker of a stopped node, and what its stores have not synced, as a reboot does. */
     public void dropMarker() {
+        files.forEach(replica -> replica.store.losePower());
         Arrays.fill(markedVerified, false);
         Arrays.fill(suspensionPeerIds, NodeAddress.NO_NODE);
         markerSequence = 0;
@@ -184,6 +186,7 @@ public final class Disk {
     /** Keeps a random prefix of the unsynced writes, often none. */
     void crash() {
         crashCount++;
+        files.forEach(replica -> replica.store.closeStore());
         isSyncing = false;
         int persistedCount = random.nextBoolean() ? 0 : random.nextInt(unsyncedWrites.size() + 1);
         persistWrites(lastSequence - unsyncedWrites.size() + persistedCount);
@@ -191,7 +194,7 @@ public final class Disk {
     }
 
     private void deleteReplica(int partition) {
-        files.set(partition, new PartitionFiles());
+        files.set(partition, createEmptyFiles(partition)).store.closeStore();
         setVerified(partition, false);
         wasVerified[partition] = false;
     }
@@ -247,8 +250,15 @@ public final class Disk {
 
     private List<PartitionFiles> createEmptyFiles() {
         return IntStream.range(0, awaitsRepair.length)
-                .mapToObj(_ -> new PartitionFiles())
+                .mapToObj(this::createEmptyFiles)
                 .toList();
+    }
+
+    private PartitionFiles createEmptyFiles(int partition) {
+        return new PartitionFiles(
+                cluster.getSettings().hasRealStore()
+                        ? new RealCheckpointStore(cluster, partition, new SimulatedFileSystem(random.split()))
+                        : new ModelCheckpointStore());
     }
 
     private static List<PartitionFiles> copyFiles(List<PartitionFiles> source) {

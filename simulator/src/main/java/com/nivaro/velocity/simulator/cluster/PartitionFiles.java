@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** What is durable of one replica. */
 final class PartitionFiles {
-    StoredCheckpoint checkpoint = StoredCheckpoint.EMPTY;
+    final CheckpointStore store;
 
     /** Whether writes may be missing. It holds until the replica has recorded that in its hard state. */
     boolean isDamaged = true;
@@ -22,9 +22,12 @@ final class PartitionFiles {
     private long firstIndex = 1;
     private byte[] hardState = new byte[0];
 
+    PartitionFiles(CheckpointStore store) {
+        this.store = store;
+    }
+
     PartitionFiles copy() {
-        PartitionFiles copy = new PartitionFiles();
-        copy.checkpoint = checkpoint;
+        PartitionFiles copy = new PartitionFiles(store.copy());
         copy.isDamaged = isDamaged;
         copy.entries.addAll(entries);
         copy.firstIndex = firstIndex;
@@ -77,7 +80,7 @@ final class PartitionFiles {
                 isMarkedVerified ? RecoveredLog.Condition.VERIFIED : RecoveredLog.Condition.UNVERIFIED;
         return new RecoveredLog(
                 hardState,
-                readEntries(checkpoint.point().index() + 1, Long.MAX_VALUE),
+                readEntries(store.getPoint().index() + 1, Long.MAX_VALUE),
                 isDamaged ? RecoveredLog.Condition.LOST : condition,
                 suspensionPeerId);
     }
@@ -88,13 +91,13 @@ final class PartitionFiles {
                 .filter(LogEntry::isConfiguration)
                 .map(entry -> ConfigurationEntries.decodePayload(entry.payload()))
                 .findFirst()
-                .or(() -> Optional.of(checkpoint.point())
+                .or(() -> Optional.of(store.getPoint())
                         .filter(point -> point.configuration().length > 0)
                         .map(point -> Configuration.decode(point.configuration())));
     }
 
     long getLastIndex() {
-        return Math.max(checkpoint.point().index(), getEndIndex() - 1);
+        return Math.max(store.getPoint().index(), getEndIndex() - 1);
     }
 
     private long getEndIndex() {

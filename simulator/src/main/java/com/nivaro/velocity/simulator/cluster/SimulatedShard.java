@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +24,9 @@ import org.jspecify.annotations.Nullable;
 final class SimulatedShard implements ShardHost, ClientSession {
     private static final long NOT_SCHEDULED = Long.MAX_VALUE;
     private static final long MAX_BATCHING_NANOS = 60_000;
+
+    /** For each running update of a real store, the part of it that happens if the process ends now. */
+    final Set<Runnable> interruptedUpdates = new LinkedHashSet<>();
 
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
@@ -83,6 +87,7 @@ final class SimulatedShard implements ShardHost, ClientSession {
     }
 
     void stop() {
+        interruptedUpdates.forEach(Runnable::run);
         isRunning = false;
         shard.close();
     }

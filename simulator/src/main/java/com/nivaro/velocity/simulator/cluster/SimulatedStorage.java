@@ -5,14 +5,15 @@ import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
+import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import com.nivaro.velocity.simulator.filesystem.FileFault;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -40,6 +41,8 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     RecoveredPartition recoverPartition() {
+        files.store.openStore();
+        startMaintenance();
         return new RecoveredPartition(partition, restoreState(), disk.recoverLog(partition), this);
     }
 
@@ -102,12 +105,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
 
     @Override
     public boolean[] queryRecordFilter(List<byte[]> keys) {
-        boolean[] matches = new boolean[keys.size()];
-        for (int index = 0; index < matches.length; index++) {
-            matches[index] =
-                    files.checkpoint.records().containsKey(ByteBuffer.wrap(keys.get(index))) || random.nextInt(4) == 0;
-        }
-        return matches;
+        return files.store.queryFilter(keys, random);
     }
 
     @Override
@@ -119,8 +117,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             if (OutboxRecord.isOutboxKey(keys.getFirst())) {
                 cluster.countEvent("outbox_block_reads");
             }
-            List<byte @Nullable []> values = new ArrayList<>();
-            keys.forEach(key -> values.add(files.checkpoint.records().get(ByteBuffer.wrap(key))));
+            List<byte @Nullable []> values = files.store.readRecords(keys);
             return () -> callback.accept(values);
         });
     }
@@ -129,7 +126,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     public void scanRecords(RecordScan scan, Consumer<Boolean> callback) {
         cluster.countEvent("record_scans");
         runInBackground(5 * MILLISECOND, () -> {
-            files.checkpoint.scanRecords(scan);
+            files.store.scanRecords(scan);
             boolean isComplete = !drawFailure();
             return () -> callback.accept(isComplete);
         });
@@ -137,28 +134,30 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
 
     @Override
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
-        runInBackground(20 * MILLISECOND + disk.getExtraSyncNanos(), () -> {
-            if (drawFailure()) {
+        runUpdate(20 * MILLISECOND + disk.getExtraSyncNanos(), () -> {
+            if (drawFailure() || !files.store.tryWriteCheckpoint(point, cut)) {
                 return () -> callback.accept(false);
             }
-            files.checkpoint = files.checkpoint.addCut(point, cut);
             cluster.countEvent("checkpoints");
-            return () -> callback.accept(true);
+            return () -> {
+                startMaintenance();
+                callback.accept(true);
+            };
         });
     }
 
     @Override
     public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
-        runInBackground(40 * MILLISECOND, () -> {
+        runUpdate(40 * MILLISECOND, () -> {
             SimulatedNode source = cluster.getNode(sourceNodeId);
-            StoredCheckpoint checkpoint = source.getDisk().getFiles(partition).checkpoint;
+            CheckpointStore sourceStore = source.getDisk().getFiles(partition).store;
             if (!source.isRunning()
                     || source.getDisk().getFiles(partition).hasDamagedCheckpoint
                     || !cluster.getNetwork().isConnected(node.getId(), sourceNodeId)
-                    || checkpoint.point().index() < minimumIndex) {
+                    || sourceStore.getPoint().index() < minimumIndex
+                    || !files.store.tryCopyFrom(sourceStore, minimumIndex)) {
                 return () -> callback.accept(null);
             }
-            files.checkpoint = checkpoint;
             if (files.hasDamagedCheckpoint) {
                 files.hasDamagedCheckpoint = false;
                 cluster.countEvent("repaired_checkpoints");
@@ -172,11 +171,50 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     }
 
     private RestoredCheckpoint restoreState() {
-        RestoredCheckpoint restored =
-                files.checkpoint.restoreState(partition, cluster.getLayout().getPartitionCount(), random.nextLong());
-        cluster.getDivergences()
-                .registerDigest(node.getId(), partition, restored.state().getDigest());
-        return restored;
+        CheckpointStore store = files.store;
+        var state = new PartitionState(
+                SimulatedCluster.SCHEMA,
+                partition,
+                cluster.getLayout().getPartitionCount(),
+                random.nextLong(),
+                store.getMetadata());
+        for (EventReplay replay : state.listEventReplays()) {
+            store.scanRecords(replay);
+            replay.completeReplay();
+        }
+        store.replayWindowChunks(state::replayWindowChunk);
+        cluster.getDivergences().registerDigest(node.getId(), partition, state.getDigest());
+        return new RestoredCheckpoint(store.getPoint(), state);
+    }
+
+    private void startMaintenance() {
+        if (files.store instanceof RealCheckpointStore store) {
+            runUpdate(
+                    10 * MILLISECOND,
+                    () -> store.isOpen() && store.tryRunMaintenance() ? this::startMaintenance : () -> {});
+        }
+    }
+
+    /** In a real store, a full disk or the end of the process interrupts {@code update} at a random file operation. */
+    private void runUpdate(long maxStepNanos, Supplier<Runnable> update) {
+        if (!(files.store instanceof RealCheckpointStore store)) {
+            runInBackground(maxStepNanos, update);
+            return;
+        }
+        Runnable interruptedUpdate = () -> {
+            store.scheduleFault(FileFault.CRASH);
+            var _ = update.get();
+        };
+        shard.interruptedUpdates.add(interruptedUpdate);
+        runInBackground(maxStepNanos, () -> {
+            shard.interruptedUpdates.remove(interruptedUpdate);
+            if (node.hasFullDisk()) {
+                store.scheduleFault(FileFault.NO_SPACE);
+            }
+            Runnable completion = update.get();
+            store.cancelFault();
+            return completion;
+        });
     }
 
     private boolean drawFailure() {

@@ -1,8 +1,5 @@
 package com.nivaro.velocity.simulator.cluster;
 
-import com.nivaro.velocity.engine.host.RestoredCheckpoint;
-import com.nivaro.velocity.processor.PartitionState;
-import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
@@ -72,16 +69,5 @@ record StoredCheckpoint(
                 return;
             }
         }
-    }
-
-    RestoredCheckpoint restoreState(int partition, int partitionCount, long hashSeed) {
-        PartitionState state =
-                new PartitionState(SimulatedCluster.SCHEMA, partition, partitionCount, hashSeed, metadata);
-        for (EventReplay replay : state.listEventReplays()) {
-            scanRecords(replay);
-            replay.completeReplay();
-        }
-        segments.forEach(segment -> segment.chunks().forEach(state::replayWindowChunk));
-        return new RestoredCheckpoint(point, state);
     }
 }

@@ -1,0 +1,193 @@
+package com.nivaro.velocity.simulator.cluster;
+
+import com.nivaro.velocity.processor.format.RecordScan;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
+import com.nivaro.velocity.simulator.filesystem.FileFault;
+import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
+import com.nivaro.velocity.simulator.store.SimulatedStore;
+import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** The real store on a file system of its own. Damage, or a failure that no injected fault explains, ends the run. */
+final class RealCheckpointStore implements CheckpointStore {
+    private interface FileQuery<T> {
+        T runQuery(PartitionStore store) throws IOException;
+    }
+
+    private final SimulatedCluster cluster;
+    private final int partition;
+    private final SimulatedFileSystem fileSystem;
+    private final SplittableRandom random;
+    private final CheckpointOptions options;
+    private @Nullable SimulatedStore opened;
+    private RecoveryPoint point = RecoveryPoint.EMPTY;
+    private byte @Nullable [] metadata;
+
+    RealCheckpointStore(SimulatedCluster cluster, int partition, SimulatedFileSystem fileSystem) {
+        this.cluster = cluster;
+        this.partition = partition;
+        this.fileSystem = fileSystem;
+        random = cluster.splitRandom();
+        options = SimulatedStore.createOptions(cluster.getSettings().partitionCount(), random);
+    }
+
+    @Override
+    public RecoveryPoint getPoint() {
+        return point;
+    }
+
+    @Override
+    public byte @Nullable [] getMetadata() {
+        return metadata;
+    }
+
+    @Override
+    public boolean[] queryFilter(List<byte[]> keys, SplittableRandom unused) {
+        return getOpened().store().queryFilter(keys);
+    }
+
+    @Override
+    public List<byte @Nullable []> readRecords(List<byte[]> keys) {
+        return runQuery(store -> store.readRecords(keys));
+    }
+
+    @Override
+    public void scanRecords(RecordScan scan) {
+        runQuery(store -> {
+            store.scanRecords(scan);
+            return true;
+        });
+    }
+
+    @Override
+    public void replayWindowChunks(Consumer<byte[]> consumer) {
+        runQuery(store -> {
+            store.replayWindowChunks(consumer);
+            return true;
+        });
+    }
+
+    @Override
+    public boolean tryWriteCheckpoint(RecoveryPoint newPoint, CheckpointCut cut) {
+        return tryUpdate("checkpoints", false, store -> {
+            store.writeCheckpoint(newPoint, cut);
+            return true;
+        });
+    }
+
+    @Override
+    public boolean tryCopyFrom(CheckpointStore source, long minimumIndex) {
+        SimulatedStore sender = ((RealCheckpointStore) source).opened;
+        boolean isCut = random.nextInt(8) == 0;
+        long maxByteCount = isCut ? random.nextInt(30_000) : Long.MAX_VALUE;
+        return sender != null
+                && tryUpdate(
+                        "transfers",
+                        isCut,
+                        _ -> getOpened().receiveCheckpoint(sender, minimumIndex, maxByteCount) != null);
+    }
+
+    /** Runs a step of a merge or a compaction, or else loads filters. Returns false if neither is due, or on failure. */
+    boolean tryRunMaintenance() {
+        return tryUpdate("maintenance_steps", false, PartitionStore::tryRunMaintenance)
+                || tryUpdate("filter_loads", false, _ -> getOpened().storage().tryLoadFilterPlanes());
+    }
+
+    /** Makes a random operation of the next update fail, if it has enough. */
+    void scheduleFault(FileFault fault) {
+        fileSystem.scheduleFault(fault, random.nextInt(1 << random.nextInt(4, 8)), random.nextInt(1, 4));
+    }
+
+    void cancelFault() {
+        fileSystem.cancelFault();
+    }
+
+    @Override
+    public CheckpointStore copy() {
+        var copy = new RealCheckpointStore(cluster, partition, fileSystem.copy());
+        copy.point = point;
+        return copy;
+    }
+
+    @Override
+    public void openStore() {
+        try {
+            opened = SimulatedStore.openStore(fileSystem, options, partition, random);
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+        long acknowledgedIndex = point.index();
+        readCheckpoint();
+        if (opened.store().wasDamaged() || point.index() < acknowledgedIndex) {
+            throw new IllegalStateException("partition=%s has index=%s after a restart, expected %s or more"
+                    .formatted(partition, point.index(), acknowledgedIndex));
+        }
+    }
+
+    @Override
+    public void closeStore() {
+        if (opened != null) {
+            opened.close();
+        }
+        opened = null;
+        fileSystem.cancelFault();
+        fileSystem.restartProcess();
+    }
+
+    @Override
+    public void losePower() {
+        fileSystem.losePower();
+    }
+
+    boolean isOpen() {
+        return opened != null;
+    }
+
+    private SimulatedStore getOpened() {
+        return Objects.requireNonNull(opened, "the store is closed");
+    }
+
+    private void readCheckpoint() {
+        var checkpoint = getOpened().store().getCheckpoint();
+        point = checkpoint == null ? RecoveryPoint.EMPTY : checkpoint.point();
+        metadata = checkpoint == null ? null : checkpoint.metadata();
+    }
+
+    private <T> T runQuery(FileQuery<T> query) {
+        try {
+            return query.runQuery(getOpened().store());
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    private boolean tryUpdate(String eventName, boolean mayFail, FileQuery<Boolean> update) {
+        long failureCount = fileSystem.getFailureCount();
+        boolean hasRun = false;
+        try {
+            hasRun = update.runQuery(getOpened().store());
+        } catch (IOException failure) {
+            if (fileSystem.hasCrashed()) {
+                cluster.countEvent("crashed_store_" + eventName);
+            } else if ((mayFail || fileSystem.getFailureCount() > failureCount)
+                    && !getOpened().store().hasDamage()) {
+                cluster.countEvent("failed_store_" + eventName);
+            } else {
+                throw new UncheckedIOException(failure);
+            }
+        }
+        readCheckpoint();
+        if (hasRun) {
+            cluster.countEvent("store_" + eventName);
+        }
+        return hasRun;
+    }
+}
