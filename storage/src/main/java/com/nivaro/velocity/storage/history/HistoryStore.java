@@ -72,14 +72,15 @@ public final class HistoryStore implements AutoCloseable {
     public HistoryStore(Path directory, HistoryState state, HistoryResources resources) throws IOException {
         this.resources = resources;
         this.state = state;
+        segments = new SegmentStore(directory, state.segments(), resources.options.segments(), resources.random);
+        compaction = new KeyStateCompaction(this, segments, resources);
+        // Last, because only the index holds resources from the start, and it releases them if it fails.
         index = RunIndex.open(
                 directory,
                 state.index(),
                 resources.filterCache,
                 resources.random,
                 resources.options.mergeStepEntryCount());
-        segments = new SegmentStore(directory, state.segments(), resources.options.segments(), resources.random);
-        compaction = new KeyStateCompaction(this, segments, resources);
     }
 
     public HistoryState getState() {
