@@ -2,7 +2,8 @@
 
 At 250,000 authorizations/s a node restores 75 million events into the windows of cards, and as many into those of merchants. On 7 CPUs it must be
 current within 15 s, whatever the length of its history. Since cards have [no window inputs](apply-path.md#replaying-events-instead-of-inputs), that
-work alone took 17 to 25 s in the benchmark below. It now takes 12 to 16 s there. **No node was timed, so the target is not shown to be met.**
+work alone took 17 to 25 s in the benchmark below. It now takes 12 to 16 s there. A start takes [about 6 s more](#a-whole-start), so **the target is not shown to be met, and
+would be missed at this load.** No node was timed on a full window.
 
 ## Method
 
@@ -41,6 +42,20 @@ An earlier round at a load of 150 to 240 took 35.4, 24.9 and 26.7 s.
 | The texts that the replay has loaded stay in memory, and the dictionary adopts them | A lookup takes one read from the start, and the texts are read once. Reading them is 8% of the cards' CPU time |
 | The dictionaries load in the background | Not timed. It matters for a stream whose windows need no scan |
 
+## A whole start
+
+Three nodes of 7 CPUs with 1.5 GB heaps were killed after traffic of 100,000/s, at a load average of 28 to 50. After 8 million events all served again
+in 9.7 s. After 3.7 million, `cluster start` took 10.8 s, and samples of one node's threads gave these phases. Each is one run, of the new code only.
+
+| Seconds | Phase |
+|---|---|
+| 0 to 2.5 | The JVM, its heap, the configuration and class loading, mostly on one thread |
+| 2.5 to 5 | The restores, with 9.7 s of CPU while the compiler is busy. That is three times the benchmark's cost per event. The scan of the log ended within them |
+| 5 to 6 | Creating the shards and servers |
+| 6 to 8.5 | Elections and the replay of the log, on 4 shards |
+
+The phases outside the restores are thus the next work: an ahead-of-time cache of classes and profiles, and loading the other classes during the restores. Neither was tried.
+
 ## Roofline
 
 ns per card event, from one profile that is scaled to 600. The bounds are estimates, with 25 ns for an [overlapped miss](windows.md#roofline).
@@ -71,4 +86,4 @@ The profile is flat: apart from page faults, no method has more than 6%. The res
 | Separate threads for the cards and the merchants of a partition | With 12 partitions on 7 CPUs no CPU lacks work. It would gain at most a quarter on a node with more CPUs than partitions, and corrections of cards are in the merchants' chunks |
 | Asynchronous reads ahead of the decoder | Another partition's thread uses the CPU during a read |
 | Finding a card's window record by its ordinal | It would replace the dictionary's and the bucket's misses by one, for known keys. It needs a second way into the window store. This is the next design to try |
-| More frequent checkpoints | A partition replays at most 64 MiB or 60 s of log. That replay was not measured |
+| More frequent checkpoints | A partition replays at most 64 MiB or 60 s of log. That replay is part of the last phase above |
