@@ -16,6 +16,9 @@ lost data and leaks, and then ran a differential test over the seams.
 Every command, answer and read must have the same bytes, and a backfilled aggregate must equal the one that it copies. The suite runs two seeds, and
 `-Dvelocity.seedCount=N` runs more. After the fixes below, seeds 0 to 15 passed.
 
+As a check of the test, I let checkpoints delete the expired events that a window still replays. The first version of the test missed that in its two seeds.
+With more schema changes and restarts, both seeds find it.
+
 ## Fixed
 
 | Finding | Effect | Test |

@@ -43,11 +43,11 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class StoredStateTest {
     private static final long MINUTE = 60_000;
-    private static final int STEP_COUNT = 1200;
+    private static final int STEP_COUNT = 900;
     private static final int CARD_COUNT = 5;
     private static final int ID_COUNT = 300;
     private static final List<String> RETENTIONS =
-            List.of("", "retention: 2m", "retention: 5m", "retention: 6m", "retention: 20m");
+            List.of("", "retention: 30s", "retention: 2m", "retention: 5m", "retention: 6m", "retention: 20m");
     private static final String BACKFILLED_AGGREGATE =
             "spend_copy: {function: sum, field: amount, window: 5m, where: \"event.amount >= 0\"}";
     private static final String TEMPLATE = """
@@ -125,11 +125,14 @@ class StoredStateTest {
             }
         } else if (choice < 800) {
             executeWrite(FrameType.DECIDE, createRefund());
-        } else if (choice < 930) {
+        } else if (choice < 870) {
             checkReads();
-        } else if (choice < 970) {
+        } else if (choice < 910) {
             writeCheckpoint();
-        } else if (choice < 987) {
+        } else if (choice < 972) {
+            if (random.nextBoolean()) {
+                writeCheckpoint();
+            }
             replica.close();
             storage.close();
             openReplica();
