@@ -277,3 +277,67 @@ first answer to be replayed while all clocks were a day ahead, when it is 24 hou
 - After an accepted data loss, the aggregates of earlier merchants and the reuse of earlier idempotency keys for another card, for which the manual promises no exact result.
 
 The `position_not_reached` of a decision with a quoted key is now `no_quorum`. That change and the shutdown hook of `a09e99dd` came after this check.
+
+## Seventh check
+
+This one followed the new history store, window store, apply path, delta streams and latches. It found **no wrong value and no lost or doubled effect**. It found one delay in the product,
+one false alarm of the load generator and one omission in the manual. The second commit below, `e650b179`, has the first two fixes, the cache of key state and the replay by column.
+
+### Fault suite and simulator
+
+Each run had an 8-core machine, which its nodes and the generator shared, and no network faults. *Disk faults* are the eleven kinds that kill, reboot, wipe, roll back or damage nodes, with two shards and no operations.
+
+| Commit | Run | Seeds | Faults | Result |
+|---|---|---|---:|---|
+| `f3b37c52` | All kinds and operations at 3,000/s, on 3; 6 nodes | 718, 720, 726, 901 to 904; 905 to 908 | 104 | Passed |
+| | Disk faults at 40,000/s: `peak.yaml`, `refund-races.yaml`, `guarded-appends.yaml` | 911, 913, 914 | 24 | Passed |
+| | The same with a retention of 90 s | 912 | 5 | **Failed**: 3 `UNJUSTIFIED_DECLINE`; finding 2 |
+| | `kill-all` at 5,000/s, with a retention of 60 s and many refunds of old charges | 950, 951 | 13 | **Failed** with 27 and 11, as finding 2 predicted |
+| | Simulator | 100,000, and 10,000 each with moves and with schema changes | | Passed |
+| | Simulator with both | 65,000 | | **Seed 6019867 failed**; finding 1 |
+| `e650b179` | The three failed runs of the suite | 912, 950, 951 | 26 | Passed |
+| | Disk faults at 10,000/s: a retention, `peak.yaml`, guarded appends, refund races, sequential ids, late events, time-ordered ids | 920 to 922, 925 to 931, 933 | 174 | Passed |
+| | Simulator | 60,000, and 30,000 with both, among them 6019867 | | Passed |
+
+### Promises
+
+A new HTTP client and model in Python used two streams whose primary keys have only exact counts and sums, so that a start replays them from segments. A checkpoint was requested every few seconds.
+One stream's retention was added at 70 s, changed to 100, 25 and 80 s, and removed.
+
+| Promise | Check of the recorded history |
+|---|---|
+| Deduplication across checkpoints, merges, restarts and rebuilds | Retries and conflicts of events of any age have one position and at most one `applied`. At the end every acknowledged event is read |
+| Exact windows and key state | Five aggregates of a card, three of a merchant and a counter in the key's state equal the model at the answer's offsets and `as_of`, also with `exclude_current`. No answer omits an earlier acknowledged event |
+| Old and racing refunds | Six clients refund one charge at the same instant. Every verdict and total follows from the log order, and every replay equals the first answer |
+| Retention | Appends, reads and refunds find an event before it expires and not afterwards, within 1.5 s and the duration of `schema apply`. What has expired stays expired |
+| Feed cursors | A current, a lagging and a late consumer each get every retained outcome once and in order, and no expired one |
+| A spilled outbox | Merchants are exact after their replica set was down for 45 s |
+| Migration | The same history continues from release 0.1.0, through a kill of all nodes, on the new code |
+
+The checker detected 10 of 10 changes to a recorded history, each by the intended rule.
+
+| Commit | Faults, in 300 s of traffic | Recorded answers | Result |
+|---|---|---:|---|
+| `f3b37c52`; `e650b179` | Three machines: power loss on one and on all, emptied disks, and in the second run a cut. `velocity load` added 10,000/s and 30,000/s | 1,215,519; 916,281 | No violation |
+| `f3b37c52`; `e650b179` | Kills of one and all nodes and emptied disks; two runs each | 2,636,542; 2,520,750 | No violation |
+| `f3b37c52` | Six nodes, with a replica set down. No backlog on disk was reported, so the next runs had larger batches | 584,488 | No violation |
+| `f3b37c52` | The same twice, with 1.5 to 3.1 MB of deltas on a node's disk in each outage, and restarts of the sources | 3,494,180 | No violation |
+| `6fd1e496`; `e650b179` | Migration, then kills and emptied disks | 1,401,659; 1,639,300 | **29,000; 43,698 expired outcomes in the feed**; finding 3 |
+
+Each element of a batch counts as an answer, and so does a failed connection. Two earlier attempts at the migration have no result: one had an invalid heap option, and its script then killed the other's nodes.
+
+### Findings
+
+| # | Finding | State |
+|---|---|---|
+| 1 | A schema version stayed pending for 10 s. An idle partition's log time was 4 ms short of completing a column. Only the digest command advances it, every 5 s, and a new owner restarted that interval | Fixed: a new owner with a pending version logs it at once (`PendingVersionTest`). The seed passes with that change alone |
+| 2 | The generator reported every `event_not_found`, but an outage can delay a refund past its charge's retention. The three refunds had ended 18 to 55 s after they were sent, and the generator's margin is 11 s. Their charges' times were not recorded | Fixed in the generator: the decline is a violation if the charge is certainly retained at the outcome's time, which is the rule for reads |
+| 3 | After a retention was added, the feed kept outcomes of expired guarded appends. All were in a checkpoint of 0.1.0, and the [migration keeps those on purpose](history-store.md) | The manual now says so |
+| 4 | Three of the four machines at 40,000/s answered many requests late, and a start took 12 to 23 s. After one outage of all nodes, owners changed about 40 times in 25 s, and one partition acknowledged nothing for 51 s, outage included | Open. The likely cause, too little CPU and so handovers by stalled shards, was not confirmed |
+
+### Not shown
+
+- The aggregates and state of a key with an event that expired while its outcome was unknown. That leaves out 20% of the answers with such values.
+- A kill during the conversion of 0.1.0's records, and a restore of its backups.
+- Full segments, a shortage of `filter_budget`, more than 7.5 GiB of data, and rates above 40,000/s.
+- Network faults other than one cut, and a missing flush of direct writes, which the simulated power loss keeps.
