@@ -63,3 +63,49 @@ Overlapping simple faults were expected to reach every case. They did not. With 
 (unverified acknowledgements, old nonces, old round numbers), and the unconfirmed read failed only 4 of them, first at seed 352:
 CheckQuorum deposes a cut-off owner before its successor is elected, and a paused one hears the news as it resumes. Two faults were
 added, and give the figures above: an owner that resumes with no news of its successor, and the replay of frames from before a restart.
+
+## The real store on a simulated file system
+
+The store's own tests killed a process, which keeps the page cache, so none could notice a missing fsync. The simulator replaced the store with maps.
+
+| Question | Chosen | Why not the alternative |
+|---|---|---|
+| The file system | A small `java.nio` provider | Jimfs was considered and not tried. It has no notion of unsynced state, so the wrappers of its paths and channels, and a durable copy of every file and directory, would be the same code |
+| What an fsync promises | Only the file's content, or the directory's names | The ordering of ext4 would hide a missing fsync of a directory |
+| Transfers | The real sender on a virtual thread, joined by pipes whose writes never wait or fail | The protocol is blocking code on both ends. With bounded pipes, the point at which a sender fails would depend on timing |
+| A crash inside a checkpoint of a cluster run | When a process ends, its pending updates run until a random system call | Letting the file system stop the node would bypass the fault injector's rules for which machines may reboot |
+| Damaged bytes | Only in `StoreCrashTest` | A reset replica is a lost disk, of which a cluster run allows one at a time |
+| Sizes | Seeded and tiny, through `HistoryOptions` | A merge has several steps only above 33 million entries, and key state is compacted only above 100,000 records |
+
+### Faults found
+
+Each has a directed test in `RepeatedOperationTest`, which failed before the fix.
+
+| Fault | Found by | Fix |
+|---|---|---|
+| A start was killed between renaming a new partition directory and syncing its parent. The next start did not sync it, so a power loss removed the partition with its acknowledged checkpoints, and no damage was reported | 1 of the first 751 seeds | Every open syncs the parent |
+| Without direct I/O, a transfer whose fsync had failed resumed from the cached pages, and committed a file that was damaged after a power loss | Reading the code. The first 751 seeds missed it, because a restart usually came before the next transfer. Once transfers were repeated at once, seed 50 failed with a damaged file in a received store | The receiver deletes a file whose fsync fails |
+
+### Deliberate defects
+
+Each call was removed alone from the source, and `StoreCrashTest` ran from seed 1.
+
+| Removed fsync | First failing seed |
+|---|---|
+| Of segments, dictionaries, window segments, manifests and received files (`DirectOutputStream`) | 1 |
+| Of index files | 1 |
+| Of the store directory before a commit | 1 |
+| Of the directory after a rename | 1 |
+| Of the incoming directory | 1 |
+| Of the partition directory at a start, after a killed process has renamed the manifest | 49 |
+
+The first also failed 11 of 17 cluster runs with the real store.
+
+### Result
+
+After both fixes, at `618c3a8b` and `569a0b87` or the same code before it was rebased, on a loaded machine:
+
+| Run | Seeds passed | Content |
+|---|---|---|
+| `StoreCrashTest` | 3,200 of 3,200 | 89,311 power losses and 10,511 reports of damage |
+| `--real-store`: 2,300 plain, 450 with moves, 450 with schema changes and 250 with both | 3,450 of 3,450 | 282,149 checkpoints, and 1,849 updates that a crash interrupted. A thread ran 3 to 10 seeds/s |
