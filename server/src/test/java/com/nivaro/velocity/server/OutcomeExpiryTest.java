@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A consumer of the feed passes the outcomes that have expired with their events. */
+@Tag("extended")
 class OutcomeExpiryTest {
     private static final String STREAM = "transactions";
     private static final long RETENTION_MILLIS = Duration.ofDays(1).toMillis();

@@ -32,6 +32,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -41,6 +42,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * that keeps everything in memory. The traffic reuses ids after their expiry, corrects events, changes the retention,
  * switches between replayed events and window inputs, and sets log time back.
  */
+@Tag("extended")
 class StoredStateTest {
     private static final long MINUTE = 60_000;
     private static final int STEP_COUNT = 900;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.CsvSource;
  * Stores the records that the processor really puts. It fails if one of their formats changes to a form that has no
  * columns. The counts of cards and merchants are scaled down with the events, so ordinals are about 9 bits shorter here.
  */
+@Tag("extended")
 class SegmentSizeTest {
     private static final int EVENT_COUNT = 50_000;
     private static final double INDEX_ENTRY_BYTES = 7.2;
@@ -34,8 +36,6 @@ class SegmentSizeTest {
             for (int checkpoint = 0; checkpoint < 2; checkpoint++) {
                 fixture.appendRecords(traffic.runCheckpoint(EVENT_COUNT / 2));
             }
-            System.out.println(
-                    "SIZE " + (fixture.countStoredBytes() + INDEX_ENTRY_BYTES * fixture.indexEntryCount) / EVENT_COUNT);
             assertThat((fixture.countStoredBytes() + INDEX_ENTRY_BYTES * fixture.indexEntryCount) / EVENT_COUNT)
                     .isLessThan(maxBytes);
             fixture.assertValues(300);
