@@ -32,7 +32,7 @@ With more schema changes and restarts, both seeds find it.
 | Finding | Why |
 |---|---|
 | On a stream without a retention, a conflict records any time, even `Long.MAX_VALUE`. If a retention is added later, that record keeps its segment of up to 256 MiB on disk until then. | I made such a request `invalid_input`, and reverted that: `AppendTest` requires the `identity_conflict` of 0.1.0, and that answer is final only if its time is recorded. Rewriting the segment's one live record would solve it. |
-| A read of an event also uses the read's time. Between a jump and its time step, a retained event can be absent. | Found by reading. Unlike the feed's, the answer moves no cursor. |
+| A read of an event also uses the read's time. Between a jump and its time step, a retained event can be absent. | Since fixed: a read whose time is a jump ahead uses log time (`TimeStepTest`). |
 | A segment of first answers takes its age from the checkpoint's log time. After log time is set back, it can be dropped early by that much. | Found by reading. The retry is still a duplicate, without aggregates. |
 | `TableClock.computeCompletionTime` does not end for a negative time. | Only a mistake in my test produced one. |
 

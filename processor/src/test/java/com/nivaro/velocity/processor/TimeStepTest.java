@@ -166,6 +166,7 @@ class TimeStepTest {
             byte[] event = encodeEvent(NOW);
             append(replica, event, NOW);
             long jumpedTime = NOW + 365 * DAY;
+            assertThat(isStored(replica, "e1", jumpedTime)).isTrue();
             stepTime(replica, jumpedTime);
             replica.takeCheckpoint();
             replica.restartReplica(2);

@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.state.RetentionHorizon;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -22,9 +23,6 @@ import org.agrona.collections.LongArrayList;
 public final class EntryProposer implements CommandLog {
     /** The followers can commit without the owner's disk, so a slow fsync holds an entry back for at most this long. */
     private static final long MAX_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
-
-    /** A partition with a retention logs an entry every few seconds, so this gap is an outage or a clock fault. */
-    private static final long MIN_JUMP_MILLIS = TimeUnit.HOURS.toMillis(1);
 
     public static final int MAX_ENTRY_BYTES = 128 * 1024;
     private static final int HEADER_BYTES = RaftReplica.PAYLOAD_HEADER_BYTES + Long.BYTES;
@@ -59,7 +57,9 @@ public final class EntryProposer implements CommandLog {
     public boolean isSteppingTime() {
         return isTimeStepPending
                 || clock.refutes(logTime)
-                || (clock.getTimeMillis() - logTime >= MIN_JUMP_MILLIS && logTime > 0 && state.hasRetention());
+                || (clock.getTimeMillis() - logTime >= RetentionHorizon.MIN_JUMP_MILLIS
+                        && logTime > 0
+                        && state.hasRetention());
     }
 
     /** Proposes the step of {@link #isSteppingTime} once every earlier entry has been applied. */

@@ -209,7 +209,11 @@ public final class ReadRequests {
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
             StreamDefinition stream = components.getSchema().getStreams().get(streamId);
             EventRecord event = EventRecord.findRetained(
-                    stored[0], components.progress().getHorizon().getExpiredTime(stream, asOf));
+                    stored[0],
+                    components
+                            .progress()
+                            .getHorizon()
+                            .getExpiredTime(stream, components.progress().getLogTime(), asOf));
             if (event == null || event.isRejected()) {
                 answer.writeBoolean(false);
                 return;

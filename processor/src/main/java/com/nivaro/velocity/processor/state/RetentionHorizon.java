@@ -13,6 +13,9 @@ import java.util.concurrent.TimeUnit;
  * caused, and does not go back. What has expired stays expired when a retention is lengthened or removed.
  */
 public final class RetentionHorizon {
+    /** A partition with a retention logs an entry every few seconds, so this gap is an outage or a clock fault. */
+    public static final long MIN_JUMP_MILLIS = TimeUnit.HOURS.toMillis(1);
+
     private static final long PAUSE_MILLIS = TimeUnit.DAYS.toMillis(1);
 
     private static final long NO_EXPIRY = Long.MIN_VALUE;
@@ -32,6 +35,11 @@ public final class RetentionHorizon {
     public long getExpiredTime(StreamDefinition stream, long logTime) {
         long formerTime = getFormerExpiredTime(stream);
         return stream.hasRetention() ? Math.max(formerTime, getTime(logTime) - stream.retentionMillis()) : formerTime;
+    }
+
+    /** The same for a read at {@code asOf}. A jump that is not logged yet expires nothing, because it will pause expiry. */
+    public long getExpiredTime(StreamDefinition stream, long logTime, long asOf) {
+        return getExpiredTime(stream, asOf - logTime >= MIN_JUMP_MILLIS ? logTime : asOf);
     }
 
     /** Returns whether the stream has or has had a retention. */
