@@ -69,6 +69,7 @@ That change has no run of its own, and the probe's p99.9 was still 6 to 7 ms in 
 
 ## Open
 
+- At 250,000/s, one partition was silent for 79 ms just as the window had filled. We suspect the first expiry, and did not trace it.
 - Files are deleted, not recycled. Overwriting had a p99.9 of 2 ms instead of 5 in [a model](background-io.md#deleting-overwriting-and-growing-files).
 - In the run of 160 ms, the fsync probe and the generator stalled too, without steal time. The cause is not known.
 - The generator's six CPUs are about 75% busy at 1,000,000/s, so no valid run at 2,000,000/s is possible on this machine yet.
