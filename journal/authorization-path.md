@@ -67,6 +67,9 @@ One full-window run of `f3b37c5` on another host measured 150 s, with the log su
 restarted in 27.9 s. Once expiry deleted files, the probe's slowest fsync of a second went from mostly under 5 ms to 5 to 10 ms. Deletion now takes steps of 1 MiB at a rate that follows its backlog.
 That change has no run of its own, and the probe's p99.9 was still 6 to 7 ms in the two better runs after it.
 
+The same commit lowered a client's limit from 12,000 to 8,000 socket writes per second, because writes and context switches were about a third of its I/O thread's profile.
+That has no run of its own either, and neither has the [I/O scheduler](background-io.md#one-scheduler).
+
 ## Open
 
 - At 250,000/s, one partition was silent for 79 ms just as the window had filled. We suspect the first expiry, and did not trace it.

@@ -65,7 +65,7 @@ Each was put back alone, and run with seed 1 at 500 authorizations/s.
 | No detection of a damaged backfill | `--nodes 6 --faults lost-backfill` | The first fault: 2,630 `WRONG_ADDED_AGGREGATE`, such as a complete count of 61 beside 153 |
 | A retry with `exclude_current` has the current values | `--faults pause` | 501 `REPLAY_MISMATCH` and 501 `WRONG_AGGREGATES` in a run of 5 s |
 
-The suite cannot catch a conflict that is not final, because its stream has no retention; [the simulator does](error-promises.md#the-checkers). The runs with
+The suite missed a conflict that is not final until it [added a retention](error-promises.md#the-checkers). The runs with
 [clock and token defects](log-time.md) and with [paired disk faults](disk-verification.md#what-010-got-wrong) are recorded with those fixes.
 
 ## Making the faults hit
