@@ -4,7 +4,7 @@
   <parent>
     <groupId>com.nivaro.velocity</groupId>
     <artifactId>velocity-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>velocity-checker</artifactId>
   <dependencies>
@@ -12,6 +12,12 @@
       <groupId>com.nivaro.velocity</groupId>
       <artifactId>velocity-protocol</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <!-- For ExpectedToFail, which only tests use. -->
+    <dependency>
+      <groupId>org.junit.jupiter</groupId>
+      <artifactId>junit-jupiter-api</artifactId>
+      <scope>provided</scope>
     </dependency>
   </dependencies>
 </project>
