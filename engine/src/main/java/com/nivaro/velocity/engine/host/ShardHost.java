@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -61,8 +62,9 @@ public interface ShardHost {
 
     void addCounters(Map<String, Long> counters);
 
+    /** By default, the levels of a cluster that this build has created. */
     default FeatureGate getFeatureGate() {
-        return FeatureGate.FIRST_LEVEL;
+        return FeatureRange.CURRENT_BUILD::supportsLevel;
     }
 
     default ShardObserver getObserver() {

@@ -144,7 +144,8 @@ class MetadataServiceTest {
         Group(int seed) {
             this.seed = seed;
             random = new Random(seed);
-            MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 6, NODES), "");
+            MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 6, NODES), "")
+                    .withFeatureLevels(FeatureLevels.FIRST);
             for (NodeAddress node : NODES) {
                 nodes.add(new SimulatedMetadataNode(
                         node.id(), new MetadataSnapshot(RecoveryPoint.EMPTY, state), this::recordCommittedState));
