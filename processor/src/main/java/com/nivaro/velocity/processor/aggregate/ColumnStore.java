@@ -119,6 +119,11 @@ public final class ColumnStore implements AutoCloseable {
         return columns;
     }
 
+    /** Returns the columns in the {@link WindowStore}, which have the same indexes in {@link #getColumns}. */
+    List<Column> listReplayedColumns() {
+        return columns.subList(0, replayedCount);
+    }
+
     List<AggregateTable> getTables() {
         return Arrays.stream(tables).map(column -> column.table).toList();
     }
@@ -168,7 +173,7 @@ public final class ColumnStore implements AutoCloseable {
 
     /** Returns whether a replayed column depends on an event's id or on a string field. */
     public boolean replaysTexts() {
-        return columns.subList(0, replayedCount).stream()
+        return listReplayedColumns().stream()
                 .anyMatch(column -> column.condition().readsText());
     }
 

@@ -61,6 +61,10 @@ public final class KeyWindows implements AutoCloseable {
     private final boolean readsMutableField;
     private final Operands operands;
     private final Operands previousOperands;
+
+    /** Those of the replayed columns only, because a replay may lack the texts that the other columns read. */
+    private final Operands replayedOperands;
+
     private final ByteWriter compositeKey = new ByteWriter();
 
     /** The bit set of the input that is being written or applied. */
@@ -76,6 +80,7 @@ public final class KeyWindows implements AutoCloseable {
         readsMutableField = columns.getColumns().stream().anyMatch(Column::readsMutableField);
         operands = new Operands(columns.getColumns());
         previousOperands = new Operands(columns.getColumns());
+        replayedOperands = new Operands(columns.listReplayedColumns());
     }
 
     public static long requireValidTime(long time) {
@@ -200,8 +205,8 @@ public final class KeyWindows implements AutoCloseable {
 
     /** Adds a stored event that has no input. The columns that have a table were added after it. */
     public void replayEvent(WindowOperation operation, byte[] array, AggregatedEvent event, long logTime) {
-        operands.loadEvent(event);
-        columns.addToReplayedColumns(operation, array, event.getTime(), operands, logTime, false);
+        replayedOperands.loadEvent(event);
+        columns.addToReplayedColumns(operation, array, event.getTime(), replayedOperands, logTime, false);
     }
 
     /** Applies the part of an input that follows its key, and returns the input's expiry time. */
