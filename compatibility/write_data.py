@@ -2,6 +2,8 @@
 """Writes test data with a release, and records that release's answers.
 
 Usage: write_data.py RELEASE_LAUNCHER OUTPUT_DIRECTORY BASE_PORT
+
+OUTPUT_DIRECTORY must hold the schema.yaml to use.
 """
 
 import contextlib
@@ -99,7 +101,7 @@ class Cluster:
 
 
 def write_schema(directory: Path, version: int) -> Path:
-    text = Path(__file__).with_name("schema.yaml").read_text()
+    text = (directory / "schema.yaml").read_text()
     path = directory / f"schema-{version}.yaml"
     path.write_text(re.sub(f"^#[1-{version}] ", "", text, flags=re.MULTILINE))
     return path
@@ -121,13 +123,13 @@ def write_traffic(cluster: Cluster, phase: str, extra_fields: Json) -> None:
         )
         cluster.append_event("transactions", f"{phase}-guarded", fields | optional_fields, decision="authorize")
         cluster.append_event(
-            "transactions", f"{phase}-backdated", fields, decision="authorize", time=now_millis - 20 * HOUR_MILLIS
+            "transactions", f"{phase}-backdated", fields, decision="authorize", time=now_millis - 60_000
         )
         cluster.append_event(
             "transactions", f"{phase}-screened", fields, decision="screen", parameters={"score": 10 * index}
         )
         refund = {"key": card, "event_id": f"{phase}-plain"}
-        for key in (f"{phase}-{index}", f'"{phase}-quoted-{index}"', f"{phase}, {index}"):
+        for key in (f"{phase}-{index}", f'"{phase}-quoted-{index}"', f'"{phase}, {index}"'):
             cluster.run_decision("transactions", "refund", key, **refund, parameters={"amount": 200})
         cluster.run_decision("transactions", "refund", f"{phase}-default-{index}", **refund)
         if index % 2:
@@ -140,6 +142,10 @@ def write_traffic(cluster: Cluster, phase: str, extra_fields: Json) -> None:
         defect = {"card": CARDS[0], "merchant": f"{phase}{index}", "amount": 50 * index}
         cluster.append_event("defects", f"{phase}-capped-{index}", defect, decision="capped")
         cluster.append_event("defects", f"{phase}-ratio-{index}", defect, decision="ratio")
+        late = defect | {"card": CARDS[1], "amount": 1000}
+        cluster.append_event(
+            "defects", f"{phase}-late-{index}", late, decision="capped", time=now_millis - HOUR_MILLIS // 2
+        )
     cluster.run_decision("transactions", "refund", f"{phase}-absent", key=CARDS[0], event_id="absent")
     cluster.run_decision("defects", "tagged", f"{phase}-tagged", key=CARDS[0], event_id=f"{phase}-capped-0")
 
@@ -207,6 +213,7 @@ def list_reads(writes: list[Json]) -> list[Json]:
 
 
 def write_data(cluster: Cluster, restored: Cluster, work_directory: Path, output_directory: Path) -> None:
+    shutil.copy(output_directory / "schema.yaml", work_directory)
     shape = ("--shards", 1, "--base-port", cluster.base_port)
     cluster.run_command("cluster", "start", "--schema", write_schema(work_directory, 1), "--partitions", 6, *shape)
     write_traffic(cluster, "first", {})

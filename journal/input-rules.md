@@ -47,3 +47,5 @@ and the client then looks up.
 
 A key that the caller gives with quotes is still looked up on every stream. A Java client of 0.1.0 can store it unchanged on a new cluster too, and the
 same request would run again once that client is upgraded. Refusing quoted keys in the nodes would close this without a read, but would break those clients.
+
+Nodes now do that, and more: see [quoted idempotency keys](quoted-idempotency-keys.md).

@@ -24,7 +24,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** Decisions, key state and outcome lookups. */
 final class DecisionCalls {
@@ -32,18 +31,35 @@ final class DecisionCalls {
 
     private DecisionCalls() {}
 
-    /** Validates the request, and then sends it with the spelling of its idempotency key that has an outcome, if any. */
+    /** The body of a decision with one spelling of its idempotency key. */
+    private record EncodedDecision(ByteWriter body, int bindingPartition, int keyPartition) {}
+
+    /** Validates the request, and then binds the spelling of its idempotency key that {@link #findStoredSpelling} chooses. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
         StreamCodec stream = call.cluster().getStream(streamName);
-        String unquotedKey = IdempotencyKeys.removeQuotes(request.getIdempotencyKey());
-        Supplier<CompletableFuture<DecisionResult>> unquoted = prepareDecision(call, stream, request, unquotedKey);
-        if (!needsLookup(stream, request.getIdempotencyKey())) {
-            return unquoted.get();
+        String givenKey = request.getIdempotencyKey();
+        String unquotedKey = IdempotencyKeys.removeQuotes(givenKey);
+        EncodedDecision unquoted = encodeDecision(call, stream, request, unquotedKey);
+        if (!needsLookup(stream, givenKey)) {
+            return submitDecision(call, stream, unquoted, unquoted);
         }
-        return findStoredSpelling(call, stream, request.getIdempotencyKey(), ReadOptions.DEFAULTS)
+        return findStoredSpelling(call, stream, givenKey, ReadOptions.DEFAULTS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(translateLookupFailure(failure)))
-                .thenCompose(key ->
-                        (key.equals(unquotedKey) ? unquoted : prepareDecision(call, stream, request, key)).get());
+                .thenCompose(boundKey -> {
+                    if (!boundKey.equals(unquotedKey)) {
+                        EncodedDecision quoted = encodeDecision(call, stream, request, boundKey);
+                        return submitDecision(call, stream, quoted, quoted);
+                    }
+                    // A decision that a restore has lost then gets the id that release 0.1.0 gave it.
+                    boolean keepsQuotes = stream.keepsKeySpelling()
+                            && givenKey.equals(IdempotencyKeys.addQuotes(unquotedKey))
+                            && isWithinSizeLimit(givenKey);
+                    return submitDecision(
+                            call,
+                            stream,
+                            unquoted,
+                            keepsQuotes ? encodeDecision(call, stream, request, givenKey) : unquoted);
+                });
     }
 
     /** {@code POSITION_NOT_REACHED} is an error of reads, which says nothing about a decision's effect. */
@@ -54,8 +70,7 @@ final class DecisionCalls {
                 : failure;
     }
 
-    /** The result binds the idempotency key to the primary key in its own partition, then decides in the primary key's. */
-    private static Supplier<CompletableFuture<DecisionResult>> prepareDecision(
+    private static EncodedDecision encodeDecision(
             Call call, StreamCodec stream, DecisionRequest request, String idempotencyKey) {
         ClusterMetadata cluster = call.cluster();
         int decisionIndex = stream.getDecisionIndex(request.getDecision());
@@ -70,11 +85,23 @@ final class DecisionCalls {
         FieldCodec parameters = stream.getParameters(decisionIndex);
         parameters.writeValues(body, parameters.resolveValues(request.getParameters()));
         EventCalls.requireSize(body, "decision request");
-        return () -> call.submitDecision(bindingPartition, keyPartition, body, (answer, partition, nodeId) -> {
-            DecisionResult result = readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
-            cluster.recordWrite(result.position());
-            return result;
-        });
+        return new EncodedDecision(body, bindingPartition, keyPartition);
+    }
+
+    /** Binds the idempotency key to the primary key in its own partition, then decides in the primary key's. */
+    private static CompletableFuture<DecisionResult> submitDecision(
+            Call call, StreamCodec stream, EncodedDecision binding, EncodedDecision decision) {
+        ClusterMetadata cluster = call.cluster();
+        return call.submitDecision(
+                binding.bindingPartition,
+                binding.body,
+                decision.keyPartition,
+                decision.body,
+                (answer, partition, nodeId) -> {
+                    DecisionResult result = readOwnOutcome(cluster, stream, answer.readBoolean(), answer, partition);
+                    cluster.recordWrite(result.position());
+                    return result;
+                });
     }
 
     /** Writes the decision of an append and its parameters. */
@@ -129,52 +156,74 @@ final class DecisionCalls {
     }
 
     /**
-     * Returns the unquoted spelling of {@code key}, unless release 0.1.0, which took quotes as part of a key, stored an
-     * outcome under the quoted one. If it stored both, each keeps its own. See journal/input-rules.md.
+     * Returns the unquoted spelling of {@code key}, unless an earlier release has bound the quoted one, on any stream.
+     * The unquoted one still wins if it alone has an outcome in {@code stream}, or has one and was given. Nodes
+     * bind no new quoted key, so the result holds until the decision runs. See journal/quoted-idempotency-keys.md.
      */
     private static CompletableFuture<String> findStoredSpelling(
             Call call, StreamCodec stream, String key, ReadOptions options) {
         String quotedKey = IdempotencyKeys.addQuotes(key);
-        if (quotedKey.getBytes(StandardCharsets.UTF_8).length > Limits.MAX_KEY_BYTES) {
-            return CompletableFuture.completedFuture(IdempotencyKeys.removeQuotes(key));
+        String unquotedKey = IdempotencyKeys.removeQuotes(key);
+        if (!isWithinSizeLimit(quotedKey)) {
+            return CompletableFuture.completedFuture(unquotedKey);
         }
-        return findStoredOutcome(call, stream, quotedKey, options).thenCompose(quotedOutcome -> {
-            if (quotedOutcome.isEmpty()) {
-                return CompletableFuture.completedFuture(IdempotencyKeys.removeQuotes(key));
+        return findBinding(call, quotedKey, options).thenCompose(quotedBinding -> {
+            if (quotedBinding.isEmpty()) {
+                return CompletableFuture.completedFuture(unquotedKey);
             }
-            return findStoredOutcome(call, stream, key, options)
-                    .thenApply(ownOutcome -> ownOutcome.isPresent() ? key : quotedKey);
+            return findStoredOutcome(call, stream, unquotedKey, options)
+                    .thenCombine(
+                            findStoredOutcome(call, stream, quotedKey, options),
+                            (unquotedOutcome, quotedOutcome) ->
+                                    unquotedOutcome.isPresent() && (quotedOutcome.isEmpty() || key.equals(unquotedKey))
+                                            ? unquotedKey
+                                            : quotedKey);
         });
+    }
+
+    private static boolean isWithinSizeLimit(String idempotencyKey) {
+        return idempotencyKey.getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_KEY_BYTES;
+    }
+
+    /** Returns the partition of the primary key to which this spelling is bound. */
+    private static CompletableFuture<Optional<Integer>> findBinding(
+            Call call, String idempotencyKey, ReadOptions options) {
+        ByteWriter query = new ByteWriter();
+        int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
+        Request.Decoder<Optional<Integer>> decoder = (answer, partition, nodeId) -> {
+            ReadHeader.read(answer, partition);
+            return answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty();
+        };
+        return call.submitRead(
+                FrameType.READ_BINDING, bindingPartition, false, query, requireCurrent(options), decoder);
     }
 
     private static CompletableFuture<Optional<DecisionResult>> findStoredOutcome(
             Call call, StreamCodec stream, String idempotencyKey, ReadOptions options) {
         ByteWriter query = new ByteWriter();
-        int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
-        ByteWriter outcomeQuery =
-                new ByteWriter().writeBytes(query.toByteArray()).writeVarLong(stream.getId());
-        // "No outcome" cannot carry a stale label, so it must be current.
-        ReadOptions current = options.withMaxStalenessMillis(0);
-        Request.Decoder<Optional<Integer>> bindingDecoder = (answer, partition, nodeId) -> {
-            ReadHeader.read(answer, partition);
-            return answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty();
-        };
-        Request.Decoder<Optional<DecisionResult>> outcomeDecoder = (answer, partition, nodeId) -> {
+        call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
+        query.writeVarLong(stream.getId());
+        Request.Decoder<Optional<DecisionResult>> decoder = (answer, partition, nodeId) -> {
             ReadHeader.read(answer, partition);
             return answer.readBoolean()
                     ? readOutcome(call.cluster(), stream, true, answer, partition)
                     : Optional.empty();
         };
-        return call.submitRead(FrameType.READ_BINDING, bindingPartition, false, query, current, bindingDecoder)
+        return findBinding(call, idempotencyKey, options)
                 .thenCompose(keyPartition -> keyPartition.isEmpty()
                         ? CompletableFuture.completedFuture(Optional.empty())
                         : call.submitRead(
                                 FrameType.READ_OUTCOME,
                                 keyPartition.get(),
                                 false,
-                                outcomeQuery,
-                                current,
-                                outcomeDecoder));
+                                query,
+                                requireCurrent(options),
+                                decoder));
+    }
+
+    /** "No outcome" cannot carry a stale label, so it must be current. */
+    private static ReadOptions requireCurrent(ReadOptions options) {
+        return options.withMaxStalenessMillis(0);
     }
 
     static DecisionResult readOwnOutcome(

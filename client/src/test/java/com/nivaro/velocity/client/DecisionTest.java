@@ -101,6 +101,27 @@ class DecisionTest extends FakeClusterFixture {
     }
 
     @ParameterizedTest
+    @CsvSource({"r1", "\"r1\""})
+    void sendsAQuotedKeyThatIsBoundWithoutAnOutcomeInThisStream(String givenKey) throws Exception {
+        CompletableFuture<String> boundKey = new CompletableFuture<>();
+        cluster.handler = request -> {
+            ByteReader body = new ByteReader(request.body());
+            body.skipBytes(2);
+            String key = PackedText.read(body);
+            switch (request.type()) {
+                case READ_BINDING ->
+                    request.answerRead(
+                            writer -> writer.writeBoolean(key.equals("\"r1\"")).writeVarLong(4));
+                case READ_OUTCOME -> request.answerRead(writer -> writer.writeBoolean(false));
+                default -> boundKey.complete(key);
+            }
+        };
+        client.decideAsync(
+                STREAM, DecisionRequest.of("refund", givenKey, "4000").with("amount", 5));
+        assertThat(boundKey.get()).isEqualTo("\"r1\"");
+    }
+
+    @ParameterizedTest
     @CsvSource({"r1, BIND", "\"r1\", READ_BINDING"})
     void looksUpOnlyAQuotedKeyOnANewStream(String key, FrameType expectedFirstType) throws Exception {
         SchemaDescriptor.Stream old = FakeCluster.SCHEMA.streams().get(0);

@@ -95,7 +95,7 @@ public record MetadataState(
     private static List<SchemaSource> readSchemas(ByteReader reader) {
         List<SchemaSource> sources = reader.readList(SchemaSource::read);
         if (!reader.hasRemaining()) {
-            return sources;
+            return SchemaSource.markFirstReleaseSuccessor(sources);
         }
         List<SchemaSource> compiledSources = new ArrayList<>();
         for (SchemaSource source : sources) {

@@ -137,8 +137,10 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
     /**
      * A stream of events. The first of {@code keys} is the primary key.
      *
-     * @param mayHaveQuotedKeys false if the stream is known to be newer than release 0.1.0, which stored outcomes under
+     * @param mayHaveQuotedKeys false if the cluster is known to be newer than release 0.1.0, which stored outcomes under
      *     idempotency keys with quotes
+     * @param keepsKeySpelling whether a new outcome and its decision id keep the quotes of the idempotency key, as they
+     *     did in release 0.1.0
      */
     public record Stream(
             String name,
@@ -146,10 +148,25 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
             List<Key> keys,
             List<Field> stateFields,
             List<Decision> decisions,
-            boolean mayHaveQuotedKeys) {
+            boolean mayHaveQuotedKeys,
+            boolean keepsKeySpelling) {
+        public Stream(
+                String name,
+                List<Field> fields,
+                List<Key> keys,
+                List<Field> stateFields,
+                List<Decision> decisions,
+                boolean mayHaveQuotedKeys) {
+            this(name, fields, keys, stateFields, decisions, mayHaveQuotedKeys, false);
+        }
+
         public Stream(
                 String name, List<Field> fields, List<Key> keys, List<Field> stateFields, List<Decision> decisions) {
             this(name, fields, keys, stateFields, decisions, true);
+        }
+
+        public Stream withKeySpelling(boolean newMayHaveQuotedKeys, boolean newKeepsKeySpelling) {
+            return new Stream(name, fields, keys, stateFields, decisions, newMayHaveQuotedKeys, newKeepsKeySpelling);
         }
 
         boolean keepsIdsOf(Stream earlier) {
@@ -235,6 +252,7 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
                 }
             }
         }
+        streams.forEach(stream -> writer.writeBoolean(stream.keepsKeySpelling));
     }
 
     /** Returns this descriptor with the output of {@link #writeTrailer}, if the frame has it. */
@@ -255,6 +273,10 @@ public record SchemaDescriptor(long version, List<Stream> streams, long lossCoun
                     stream.stateFields,
                     stream.decisions,
                     mayHaveQuotedKeys));
+        }
+        if (reader.hasRemaining()) {
+            completeStreams.replaceAll(
+                    stream -> stream.withKeySpelling(stream.mayHaveQuotedKeys, reader.readBoolean()));
         }
         return new SchemaDescriptor(version, List.copyOf(completeStreams), lossCount);
     }

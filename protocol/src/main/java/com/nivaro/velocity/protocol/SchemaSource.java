@@ -3,7 +3,9 @@ package com.nivaro.velocity.protocol;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -11,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * One version of a schema: what an operator gave, and what it was compiled to.
  *
  * @param text empty in a partition's log, and for an old version that has been compacted
- * @param backfills whether the aggregates that are incomplete in this version are filled from stored events
+ * @param backfills whether the aggregates that are incomplete in this version are filled from stored events. Version 1
+ *     has none, and there the flag is the mark of {@link #markFirstReleaseSuccessor}.
  * @param compiled empty in a request, for a version that release 0.1.0 stored, and between the first and the latest
  */
 @SuppressWarnings("ArrayRecordComponent")
@@ -33,6 +36,18 @@ public record SchemaSource(String text, boolean backfills, byte[] compiled) {
                 text,
                 (flags & FLAG_BACKFILLS) != 0,
                 (flags & FLAG_COMPILED) != 0 ? reader.readSizedBytes() : new byte[0]);
+    }
+
+    /**
+     * Returns the history {@code sources}, which release 0.1.0 wrote last, with the mark that keeps its rule for decision
+     * ids. Metadata and backups of every format can store the mark, and release 0.2.0 never sets it.
+     */
+    public static List<SchemaSource> markFirstReleaseSuccessor(List<SchemaSource> sources) {
+        List<SchemaSource> marked = new ArrayList<>(sources);
+        if (!marked.isEmpty()) {
+            marked.set(0, new SchemaSource(marked.get(0).text, true, marked.get(0).compiled));
+        }
+        return List.copyOf(marked);
     }
 
     public void write(ByteWriter writer) {

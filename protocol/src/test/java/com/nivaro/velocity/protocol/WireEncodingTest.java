@@ -80,7 +80,8 @@ class WireEncodingTest {
                         List.of(new SchemaDescriptor.Key("card", 0, List.of("count"))),
                         List.of(field),
                         List.of(new SchemaDescriptor.Decision("refund", List.of(field))),
-                        false)));
+                        false,
+                        true)));
         Welcome welcome = new Welcome(
                 2,
                 6,
@@ -113,6 +114,10 @@ class WireEncodingTest {
                 assertThat(Welcome.read(truncated).schema())
                         .isNotEqualTo(schema)
                         .matches(schema::hasSameEncoding);
+            } else if (length == writer.getSize() - 1) {
+                assertThat(Welcome.read(truncated).schema().streams())
+                        .as("what a node of 0.2.0 sends")
+                        .containsExactly(schema.streams().get(0).withKeySpelling(false, false));
             } else {
                 assertThatThrownBy(() -> Welcome.read(truncated)).isInstanceOf(MalformedDataException.class);
             }

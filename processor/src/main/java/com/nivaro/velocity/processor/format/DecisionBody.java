@@ -79,6 +79,17 @@ public record DecisionBody(
         return RecordKeys.createOutcomeKey(array, idempotencyKeyOffset, keyOffset - idempotencyKeyOffset);
     }
 
+    public String readIdempotencyKey() {
+        return readText(idempotencyKeyOffset);
+    }
+
+    /** Returns whether {@code other} is the same request, apart from its idempotency key. */
+    public boolean hasSameRequest(DecisionBody other) {
+        return streamId == other.streamId
+                && decisionId == other.decisionId
+                && Arrays.equals(array, keyOffset, array.length, other.array, other.keyOffset, other.array.length);
+    }
+
     public byte[] createStateKey() {
         return RecordKeys.createStateKey(streamId, array, keyOffset, keyLength);
     }
@@ -122,7 +133,7 @@ public record DecisionBody(
 
     /** Returns the first 16 bytes of the SHA-256 of the idempotency key in UTF-8. */
     public byte[] computeDecisionId() {
-        byte[] idempotencyKey = readText(idempotencyKeyOffset).getBytes(StandardCharsets.UTF_8);
+        byte[] idempotencyKey = readIdempotencyKey().getBytes(StandardCharsets.UTF_8);
         return Arrays.copyOf(Hashes.computeSha256(idempotencyKey), DECISION_ID_BYTES);
     }
 

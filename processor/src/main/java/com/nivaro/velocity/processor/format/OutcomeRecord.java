@@ -3,7 +3,6 @@ package com.nivaro.velocity.processor.format;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.Arrays;
 
 /**
  * The value of an outcome's record and of its feed record: {@code u8} version, then the outcome as on the wire. Its body
@@ -28,9 +27,9 @@ public final class OutcomeRecord {
         return value.toByteArray();
     }
 
-    /** Returns whether the outcome was decided for exactly the request {@code body}. */
+    /** Returns whether the outcome was decided for the request {@code body}, with either spelling of its key. */
     public static boolean hasBody(byte[] value, DecisionBody body) {
-        return Arrays.equals(readSentBody(value), body.array());
+        return body.hasSameRequest(DecisionBody.decode(readSentBody(value)));
     }
 
     public static long getTime(byte[] value) {

@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,8 @@ record PreparedBinding(
         StreamDefinition stream, DecisionBody body, int targetPartition, DecisionAvailability availability)
         implements PreparedWrite {
     static final String CONFLICT_MESSAGE = "the idempotency key was used for another request";
+    private static final String QUOTED_KEY_MESSAGE =
+            "a new idempotency key must be sent without its enclosing quotes; remove them, or upgrade the Java client";
 
     @Override
     public byte[][] getRecordKeys() {
@@ -28,7 +31,10 @@ record PreparedBinding(
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
         byte[] binding = stored[0];
         byte[] fingerprint = body.computeFingerprint();
-        if (binding == null) {
+        if (binding == null && IdempotencyKeys.isQuoted(body.readIdempotencyKey())) {
+            // The unquoted spelling is bound in another partition, so a second binding would be a second identity.
+            CommandType.writeRefusal(ErrorCode.INVALID_INPUT, QUOTED_KEY_MESSAGE, entry);
+        } else if (binding == null) {
             if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
                 return;
             }

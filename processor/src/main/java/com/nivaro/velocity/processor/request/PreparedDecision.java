@@ -10,7 +10,6 @@ import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.KeyStateUpdates;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +22,7 @@ record PreparedDecision(
         implements PreparedWrite {
     @Override
     public byte[][] getRecordKeys() {
-        List<byte[]> keys = new ArrayList<>();
-        keys.add(body.createOutcomeKey());
+        List<byte[]> keys = OutcomeKeys.listRecordKeys(body.readIdempotencyKey());
         if (body.hasEvent()) {
             keys.add(body.createEventKey());
         }
@@ -46,7 +44,7 @@ record PreparedDecision(
 
     @Override
     public void writeCommand(byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        byte[] outcome = stored[0];
+        byte[] outcome = OutcomeKeys.findOutcome(stored);
         if (outcome == null) {
             if (availability.tryWriteRefusal(stream, body.decisionId(), timeMillis, entry)) {
                 return;
@@ -55,7 +53,8 @@ record PreparedDecision(
             entry.writeSizedBytes(body.array());
             KeyStateUpdates.writeSnapshot(stream, body.hasEvent(), progress, stored, entry);
             EventRecord event = body.hasEvent()
-                    ? EventRecord.findRetained(stored[1], progress.getHorizon().getExpiredTime(stream, timeMillis))
+                    ? EventRecord.findRetained(
+                            stored[OutcomeKeys.COUNT], progress.getHorizon().getExpiredTime(stream, timeMillis))
                     : null;
             if (event != null) {
                 entry.writeBytes(event.array());

@@ -16,7 +16,7 @@ public interface PreparedWrite {
         return ANY_TIME;
     }
 
-    /** Returns the one to three distinct keys of the records that the command reads or writes. */
+    /** Returns the one to four distinct keys of the records that the command reads or writes. */
     byte[][] getRecordKeys();
 
     /**

@@ -16,6 +16,7 @@ import com.nivaro.velocity.processor.window.WindowStore;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -104,10 +105,10 @@ public final class ReadRequests {
 
     private static PreparedRead prepareOutcomeRead(ByteReader body) {
         int keyOffset = RequestValidator.validateKey(body, RequestValidator.IDEMPOTENCY_KEY);
-        byte[] key = RecordKeys.createOutcomeKey(body.getArray(), keyOffset, body.getOffset() - keyOffset);
-        return body.hasRemaining()
-                ? new StreamOutcomeRead(body.readVarInt(), key)
-                : new RecordRead(key, OutcomeRecord::writeOutcome);
+        String key = PackedText.read(new ByteReader(body.getArray(), keyOffset, body.getOffset() - keyOffset));
+        return new OutcomeRead(
+                body.hasRemaining() ? body.readVarInt() : null,
+                OutcomeKeys.listRecordKeys(key).toArray(byte[][]::new));
     }
 
     private PreparedRead prepareFeedRead(ByteReader body) {
@@ -225,12 +226,22 @@ public final class ReadRequests {
         }
     }
 
-    /** Finds no outcome of another stream, on which the caller may have no role. */
-    private record StreamOutcomeRead(int streamId, byte[] key) implements SingleRecordRead {
+    /** Finds no outcome of another stream than a given {@code streamId}, because the caller may have no role on it. */
+    private record OutcomeRead(@Nullable Integer streamId, byte[][] keys) implements PreparedRead {
+        @Override
+        public byte[][] getRecordKeys() {
+            return keys;
+        }
+
+        @Override
+        public boolean isSecondaryKey() {
+            return false;
+        }
+
         @Override
         public void writeAnswer(byte[] @Nullable [] stored, long asOf, ByteWriter answer) {
-            byte[] value = stored[0];
-            if (value != null && OutcomeRecord.getStreamId(value) == streamId) {
+            byte[] value = OutcomeKeys.findOutcome(stored);
+            if (value != null && (streamId == null || OutcomeRecord.getStreamId(value) == streamId)) {
                 OutcomeRecord.writeOutcome(value, answer.writeBoolean(true));
             } else {
                 answer.writeBoolean(false);

@@ -35,9 +35,7 @@ public final class Schema {
         this.revision = revision;
         this.firstVersion = firstVersion == null ? this : firstVersion;
         List<StreamDefinition> streams = revision.serving().streams();
-        descriptor = new SchemaDescriptor(
-                revision.version(),
-                streams.stream().map(StreamDefinition::toDescriptor).toList());
+        descriptor = new SchemaDescriptor(revision.version(), describeStreams(streams, this.firstVersion.source));
         awaitedKeys = revision.pending() == null
                 ? List.of()
                 : new Transition(streams, revision.getDeclared().streams()).listAwaitedKeys(revision.history());
@@ -50,7 +48,7 @@ public final class Schema {
      * @throws SchemaException naming the line and the cause of the first mistake
      */
     public static Schema parse(String yamlText, String sourceName) {
-        return createFirst(yamlText, sourceName, false);
+        return createFirst(new SchemaSource(yamlText, false), sourceName, false);
     }
 
     /** Returns the last of {@code sources}, which are all versions of a cluster's schema. */
@@ -58,7 +56,7 @@ public final class Schema {
         SchemaSource first = sources.getFirst();
         Schema firstVersion = first.isCompiled()
                 ? new Schema(first, SchemaRevision.decode(first.compiled()), null)
-                : createFirst(first.text(), "schema version 1", true);
+                : createFirst(first, "schema version 1", true);
         return firstVersion.resolveHistory(sources);
     }
 
@@ -233,9 +231,19 @@ public final class Schema {
         return decoded;
     }
 
-    private static Schema createFirst(String text, String sourceName, boolean isLegacy) {
-        CompiledSchema compiled = SchemaCompiler.compileSchema(text, sourceName, List.of(), isLegacy);
-        return createRevision(new SchemaSource(text, false), SchemaRevision.createFirst(compiled), null);
+    /** Idempotency keys are shared by all streams, so a quoted one of any stream concerns every other. */
+    private static List<SchemaDescriptor.Stream> describeStreams(List<StreamDefinition> streams, SchemaSource first) {
+        List<SchemaDescriptor.Stream> described =
+                streams.stream().map(StreamDefinition::toDescriptor).toList();
+        boolean mayHaveQuotedKeys = described.stream().anyMatch(SchemaDescriptor.Stream::mayHaveQuotedKeys);
+        return described.stream()
+                .map(stream -> stream.withKeySpelling(mayHaveQuotedKeys, first.backfills()))
+                .toList();
+    }
+
+    private static Schema createFirst(SchemaSource source, String sourceName, boolean isLegacy) {
+        CompiledSchema compiled = SchemaCompiler.compileSchema(source.text(), sourceName, List.of(), isLegacy);
+        return createRevision(source, SchemaRevision.createFirst(compiled), null);
     }
 
     private static Schema createRevision(SchemaSource source, SchemaRevision revision, @Nullable Schema firstVersion) {

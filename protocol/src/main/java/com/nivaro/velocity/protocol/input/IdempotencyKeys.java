@@ -29,6 +29,11 @@ public final class IdempotencyKeys {
         return isQuoted(key) ? key : '"' + key.replace("\\", "\\\\").replace("\"", "\\\"") + '"';
     }
 
+    /** Returns the quoted spelling of an unquoted {@code key}, and the unquoted spelling of a quoted one. */
+    public static String getOtherSpelling(String key) {
+        return isQuoted(key) ? removeQuotes(key) : addQuotes(key);
+    }
+
     /** Returns false for a list, which a proxy makes of a repeated header, and for a malformed quoted string. */
     public static boolean isSingleHeaderValue(String value) {
         return value.startsWith("\"") ? isQuoted(value) : !value.contains(",");

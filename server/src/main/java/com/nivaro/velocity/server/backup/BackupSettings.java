@@ -38,6 +38,10 @@ public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas)
         }
     }
 
+    public BackupSettings withSchemas(List<SchemaSource> newSchemas) {
+        return new BackupSettings(secretFingerprint, newSchemas);
+    }
+
     public byte[] encode() {
         return new ByteWriter()
                 .writeByte(FORMAT_VERSION)

@@ -6,6 +6,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.raft.FoundingReplicas;
 import com.nivaro.velocity.raft.RestoredReplicas;
@@ -68,7 +69,11 @@ public final class NodeRestore {
     NodeRestore(BackupDirectory source, BackupCatalog catalog) {
         this.source = source;
         this.catalog = catalog;
-        settings = BackupSettings.decode(catalog.settings());
+        BackupSettings stored = BackupSettings.decode(catalog.settings());
+        boolean isOfFirstRelease = catalog.sequence() == 0;
+        settings = isOfFirstRelease
+                ? stored.withSchemas(SchemaSource.markFirstReleaseSuccessor(stored.schemas()))
+                : stored;
         schema = Schema.parseHistory(settings.schemas());
     }
 

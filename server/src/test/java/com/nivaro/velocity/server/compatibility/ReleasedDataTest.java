@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.restore.NodeRestore;
@@ -12,7 +13,9 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -30,19 +33,28 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
+import tools.jackson.databind.node.ObjectNode;
 
-/** Opens the data that release 0.1.0 wrote, and expects the answers that it gave. See {@code compatibility/}. */
+/** Opens the data that a release wrote, and expects the answers that it gave. See {@code compatibility/}. */
 @Tag("extended")
+@ParameterizedClass
+@ValueSource(strings = {ReleasedDataTest.FIRST_RELEASE, "0.2.0"})
 final class ReleasedDataTest {
-    private static final Path RELEASE_DIRECTORY = Path.of("../compatibility/0.1.0");
+    static final String FIRST_RELEASE = "0.1.0";
 
     /** Members that depend on the time of the request. */
     private static final Set<String> VARYING_MEMBERS = Set.of("as_of", "position", "token", "detail");
 
     @AutoClose
     private static FileChannel lockChannel;
+
+    @Parameter
+    String release;
 
     @TempDir
     Path directory;
@@ -90,7 +102,9 @@ final class ReleasedDataTest {
         cluster.startAllNodes();
         assertRecordedAnswers();
         assertNewWritesCountOnce();
-        assertSchemaDefectsAreReported();
+        if (release.equals(FIRST_RELEASE)) {
+            assertSchemaDefectsAreReported();
+        }
     }
 
     @Test
@@ -120,8 +134,7 @@ final class ReleasedDataTest {
         cluster = new InProcessCluster(directory, "", clusterId);
         InProcessCluster.NODE_IDS.forEach(nodeId -> cluster.setClockOffset(nodeId, Duration.ofMillis(offsetMillis)));
         Files.writeString(directory.resolve("secret"), recording.get("secret").asString());
-        Files.writeString(
-                directory.resolve("schema.yaml"), Files.readString(RELEASE_DIRECTORY.resolveSibling("schema.yaml")));
+        Files.writeString(directory.resolve("schema.yaml"), Files.readString(getReleaseFile("schema.yaml")));
     }
 
     /** The recorded schema tests a hash and has a YAML tag. */
@@ -184,6 +197,37 @@ final class ReleasedDataTest {
                 .isEqualTo(11);
         assertThat(after.get("refunded_1h").asLong() - before.get("refunded_1h").asLong())
                 .isEqualTo(5);
+        assertQuotedKeysKeepTheirIdentity();
+    }
+
+    /** A decision that the release made after its backup gets the same id again. 0.1.0 derived it from the quotes too. */
+    private void assertQuotedKeysKeepTheirIdentity() throws Exception {
+        String hashedKey = release.equals(FIRST_RELEASE) ? "\"lost\"" : "lost";
+        ByteBuffer hash = ByteBuffer.wrap(Hashes.computeSha256(hashedKey.getBytes(StandardCharsets.UTF_8)));
+        String expectedId = new UUID(hash.getLong(), hash.getLong()).toString();
+        for (String key : List.of("\"lost\"", "lost")) {
+            assertThat(sendDecision("transactions", "refund", key)
+                            .path("decision_id")
+                            .asString())
+                    .as("decision_id of key %s", key)
+                    .isEqualTo(expectedId);
+            assertThat(get("transactions/decisions/refund/outcomes/" + key.replace("\"", "%22"))
+                            .path("decision_id")
+                            .asString())
+                    .isEqualTo(expectedId);
+        }
+        for (String key : List.of("\"first-quoted-1\"", "first-quoted-1", "\"lost\"", "lost")) {
+            assertThat(sendDecision("defects", "tagged", key).path("code").asString())
+                    .as("key %s on another stream", key)
+                    .isEqualTo("identity_conflict");
+        }
+    }
+
+    private JsonNode sendDecision(String stream, String decision, String idempotencyKey) throws Exception {
+        ObjectNode request = JsonMapper.shared().createObjectNode();
+        request.put("path", stream + "/decisions/" + decision).put("idempotency_key", idempotencyKey);
+        request.putObject("body").put("key", "5500000000000000").put("event_id", "absent");
+        return sendRequest(1, request);
     }
 
     private JsonNode sendNewRefund() throws Exception {
@@ -234,8 +278,12 @@ final class ReleasedDataTest {
         return JsonMapper.shared().readTree(text);
     }
 
-    private static void extractArchive(String name, Path targetDirectory) throws IOException {
-        try (FileSystem archive = FileSystems.newFileSystem(RELEASE_DIRECTORY.resolve(name));
+    private Path getReleaseFile(String name) {
+        return Path.of("../compatibility", release, name);
+    }
+
+    private void extractArchive(String name, Path targetDirectory) throws IOException {
+        try (FileSystem archive = FileSystems.newFileSystem(getReleaseFile(name));
                 Stream<Path> paths = Files.walk(archive.getPath("/"))) {
             for (Path path : paths.toList()) {
                 Path target = targetDirectory.resolve(path.toString().substring(1));

@@ -39,13 +39,18 @@ public record Call(
                 : submitEncoded(new Request<>(Request.Kind.WRITE, type, partition, body, deadlineNanos, decoder));
     }
 
-    /** Binds the idempotency key of the decision in {@code body}, and then sends it to the partition of its primary key. */
+    /** Binds the idempotency key of {@code bindingBody}, and then sends the decision in {@code body} to the partition of its primary key. */
     public <T> CompletableFuture<T> submitDecision(
-            int bindingPartition, int keyPartition, ByteWriter body, Request.Decoder<T> decoder) {
-        Request<Boolean> binding = submitWrite(FrameType.BIND, bindingPartition, body, (answer, partition, nodeId) -> {
-            Position.read(answer, partition);
-            return answer.hasRemaining() && answer.readBoolean();
-        });
+            int bindingPartition,
+            ByteWriter bindingBody,
+            int keyPartition,
+            ByteWriter body,
+            Request.Decoder<T> decoder) {
+        Request<Boolean> binding =
+                submitWrite(FrameType.BIND, bindingPartition, bindingBody, (answer, partition, nodeId) -> {
+                    Position.read(answer, partition);
+                    return answer.hasRemaining() && answer.readBoolean();
+                });
         return binding.thenCompose(isNew -> submitWrite(FrameType.DECIDE, keyPartition, body, decoder)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof VelocityException cause

@@ -59,6 +59,10 @@ public final class StreamCodec {
         return current.descriptor.mayHaveQuotedKeys();
     }
 
+    public boolean keepsKeySpelling() {
+        return current.descriptor.keepsKeySpelling();
+    }
+
     public FieldCodec getFields() {
         return current.fields;
     }
