@@ -3,6 +3,7 @@ package com.nivaro.velocity.protocol;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the cluster knows about its newest backup.
@@ -21,6 +22,11 @@ public record LastBackup(long cutTimeMillis, long maxAgeMillis) {
 
     public void write(ByteWriter writer) {
         writer.writeVarLong(cutTimeMillis).writeVarLong(maxAgeMillis);
+    }
+
+    /** A backup that expects no successor is not part of a schedule, and so keeps the limit of {@code previous}. */
+    public LastBackup inheritMaxAge(@Nullable LastBackup previous) {
+        return maxAgeMillis == 0 && previous != null ? new LastBackup(cutTimeMillis, previous.maxAgeMillis) : this;
     }
 
     public void addCounters(long nowMillis, Map<String, Long> counters) {

@@ -42,7 +42,8 @@ public final class BackupCommand implements Callable<Integer> {
     @Option(
             names = "--max-age",
             paramLabel = "DURATION",
-            description = "Report a status problem if no backup follows within this time; 0s for never (default: 26h).")
+            description =
+                    "Report a status problem if no backup follows within this time; 0s keeps the previous limit, if any (default: 26h).")
     private Duration maxAge = BackupRun.Options.DEFAULT_MAX_AGE;
 
     @Parameters(paramLabel = "TARGET", arity = "0..1", description = "A directory, which is created if absent.")

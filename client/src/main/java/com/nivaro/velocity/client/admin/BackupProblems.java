@@ -24,7 +24,7 @@ public final class BackupProblems {
         return maxAgeSeconds == 0 || ageSeconds <= maxAgeSeconds
                 ? List.of()
                 : List.of(("the last backup is %s s old, and the next was due after %s s; run `velocity backup`, with"
-                                + " `--max-age 0s` if no further one is planned")
+                                + " `--max-age 36500d` if no further one is planned")
                         .formatted(ageSeconds, maxAgeSeconds));
     }
 }

@@ -9,6 +9,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.BackupStep;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
@@ -22,7 +23,6 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -58,7 +58,8 @@ public final class BackupRun {
      * The settings of a run.
      *
      * @param bytesPerSecond the limit for each node
-     * @param maxAge the cluster reports a problem if no further backup follows within this time; zero disables that
+     * @param maxAge the cluster reports a problem if no further backup follows within this time; zero keeps the
+     *     previous limit, if any
      * @param progressListener receives messages for an operator
      */
     public record Options(
@@ -137,9 +138,11 @@ public final class BackupRun {
         runStep(ticket, BackupStep.PREPARE, nodeIds);
         runStep(ticket, BackupStep.BEGIN, nodeIds);
         runStep(ticket, BackupStep.END_DELIVERIES, nodeIds);
+        List<SchemaSource> schemas = getResult(client.getMetadataAsync()).schemas();
         Instant cutTime = getResult(client.readClusterTimeAsync(stepTimeout));
         runStep(ticket, BackupStep.END_WRITES, nodeIds);
         long totalBytes = runStep(ticket, BackupStep.END_BINDINGS, nodeIds);
+        requireNoLaterRevision(schemas);
 
         target.writeSources(nodeIds);
         var download =
@@ -159,7 +162,9 @@ public final class BackupRun {
                 layout.getClusterId(),
                 target.findNextSequence(),
                 cutTime,
-                findNewestSettings(results),
+                BackupSettings.decode(results.getFirst().settings())
+                        .withSchemas(schemas)
+                        .encode(),
                 results.stream().map(BackupReceiver.Result::files).toList());
         target.commitBackup(catalog);
         reportBackup(cutTime);
@@ -178,15 +183,16 @@ public final class BackupRun {
         }
     }
 
-    /** A node's copy of the metadata can lag behind the schema that another node's partition has applied. */
-    private static byte[] findNewestSettings(List<BackupReceiver.Result> results) {
-        return results.stream()
-                .map(result -> BackupSettings.decode(result.settings()))
-                .distinct()
-                .max(Comparator.comparingLong(
-                        settings -> Schema.parseHistory(settings.schemas()).getRevision()))
-                .orElseThrow()
-                .encode();
+    /**
+     * The {@code schemas} were committed before the cut. A later revision that a partition has logged may be among the
+     * backup's entries, and could delete at the restore what was acknowledged before the cut.
+     */
+    private void requireNoLaterRevision(List<SchemaSource> schemas) throws IOException, InterruptedException {
+        long revision = Schema.parseHistory(schemas).getRevision();
+        if (getResult(client.getSchemaProgressAsync()).stream()
+                .anyMatch(partition -> partition.readiness().revision() > revision)) {
+            throw new IOException("the schema changed from revision=%s during the cut".formatted(revision));
+        }
     }
 
     private long runStep(BackupTicket ticket, BackupStep step, List<Integer> nodeIds)

@@ -30,7 +30,8 @@ final class MetadataCommands {
             case MetadataCommand.FinalizeUpgrade upgrade ->
                 UpgradeFinalizer.advanceLevels(state, upgrade.level(), observations);
             case MetadataCommand.CancelMoves _ -> MoveScheduler.cancelMoves(state, observations);
-            case MetadataCommand.RecordBackup record -> state.withLastBackup(record.backup());
+            case MetadataCommand.RecordBackup record ->
+                state.withLastBackup(record.backup().inheritMaxAge(state.lastBackup()));
             case MetadataCommand.RemoveNodes removal -> removeNodes(state, removal.nodeIds(), observations);
             case MetadataCommand.ApplySchema change -> schemas.get().addVersion(state, change);
         };

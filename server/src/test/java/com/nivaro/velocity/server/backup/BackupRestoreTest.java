@@ -166,8 +166,18 @@ final class BackupRestoreTest {
         BooleanSupplier isOverdue = () ->
                 client.getStatus().problems().stream().anyMatch(problem -> problem.contains("the last backup is"));
         InProcessCluster.waitUntil("the backup is overdue", isOverdue);
-        new BackupRun(client, copy, new BackupRun.Options(null, UNLIMITED_RATE, Duration.ZERO, _ -> {})).takeBackup();
-        InProcessCluster.waitUntil("no backup is expected", () -> !isOverdue.getAsBoolean());
+        BackupSummary unscheduled = new BackupRun(
+                        client, copy, new BackupRun.Options(null, UNLIMITED_RATE, Duration.ZERO, _ -> {}))
+                .takeBackup()
+                .backup();
+        InProcessCluster.waitUntil(
+                "the unscheduled backup is recorded",
+                () -> client.getMetadata().lastBackup().cutTimeMillis()
+                        == unscheduled.cutTime().toEpochMilli());
+        assertThat(client.getMetadata().lastBackup().maxAgeMillis()).isEqualTo(1000);
+        InProcessCluster.waitUntil("the schedule is overdue again", isOverdue);
+        takeBackup(copy);
+        InProcessCluster.waitUntil("no backup is overdue", () -> !isOverdue.getAsBoolean());
     }
 
     @Test
