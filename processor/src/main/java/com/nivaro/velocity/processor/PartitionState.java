@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.processor.request.DeltaEstimator;
 import com.nivaro.velocity.processor.request.EmptyWrite;
 import com.nivaro.velocity.processor.request.PreparedRead;
 import com.nivaro.velocity.processor.request.PreparedWrite;
@@ -47,6 +48,7 @@ public final class PartitionState implements AutoCloseable {
     private final EntryApplier applier;
     private RequestValidator validator;
     private ReadRequests reads;
+    private DeltaEstimator deltaEstimator;
 
     /**
      * Creates an empty state, or restores a checkpoint; its events and window chunks must then be replayed before any other call.
@@ -69,6 +71,7 @@ public final class PartitionState implements AutoCloseable {
         }
         validator = new RequestValidator(partition, partitionCount, components);
         reads = new ReadRequests(validator, components);
+        deltaEstimator = new DeltaEstimator(getSchema());
         applier = new EntryApplier(components);
     }
 
@@ -102,6 +105,11 @@ public final class PartitionState implements AutoCloseable {
         };
     }
 
+    /** Returns an upper bound of the size of the deltas that {@code write} produces for secondary keys. */
+    public long estimateDeltaBytes(PreparedWrite write) {
+        return deltaEstimator.estimateBytes(write);
+    }
+
     /** Like {@link #prepareWrite}, for the part of a read request that follows its minimum positions. */
     public PreparedRead prepareRead(FrameType type, ByteReader restOfBody) {
         return reads.prepareRead(type, restOfBody);
@@ -124,6 +132,7 @@ public final class PartitionState implements AutoCloseable {
         if (getSchema().getRevision() != previous.getRevision()) {
             validator = new RequestValidator(metadata.partition(), metadata.partitionCount(), components);
             reads = new ReadRequests(validator, components);
+            deltaEstimator = new DeltaEstimator(getSchema());
         }
     }
 
@@ -215,7 +224,7 @@ public final class PartitionState implements AutoCloseable {
 
     /**
      * Writes a batch, possibly empty, of the deltas in memory that follow {@code afterSequence}, and returns its last
-     * sequence number. A batch never splits the deltas of one entry, and exceeds {@code maxBytes} only for that reason.
+     * sequence number. A batch never splits a run, and exceeds {@code maxBytes} only for that reason.
      */
     public long writeDeltaBatch(int destination, long afterSequence, int maxBytes, ByteWriter out) {
         return components.outbox().writeBatch(destination, afterSequence, maxBytes, out);

@@ -18,6 +18,27 @@ import org.junit.jupiter.api.Test;
 
 class WriteFloodTest {
     @Test
+    void countsTheDeltasOfAWriteAgainstThePendingLimit() {
+        ClusterSettings settings =
+                new ClusterSettings(1, 1, 0, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS.withMaxPendingRequests(20));
+        try (Scenario scenario = new Scenario(settings, _ -> {})) {
+            scenario.cluster.getNodes().forEach(node -> node.getDisk().setExtraSyncNanos(10_000_000));
+            List<Response> responses = new ArrayList<>();
+            for (int index = 0; index < 100; index++) {
+                // The request has less than 1 KiB, and more than that with its delta.
+                scenario.simulation.clients.sendAttempt(
+                        scenario.simulation.workload.createCharge("z".repeat(256), "z".repeat(256), 1),
+                        1,
+                        1000,
+                        responses::add);
+            }
+            scenario.simulation.waitUntil("every write is answered", () -> responses.size() == 100);
+
+            assertThat(responses).filteredOn(Appended.class::isInstance).hasSize(10);
+        }
+    }
+
+    @Test
     void refusesWritesBeyondThePendingLimitBeforeAnyIsCommittedAndWithoutEffect() {
         ClusterSettings settings =
                 new ClusterSettings(1, 1, 0, RaftOptions.DEFAULTS, EngineOptions.DEFAULTS.withMaxPendingRequests(20));

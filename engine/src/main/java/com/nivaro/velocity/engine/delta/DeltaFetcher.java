@@ -19,6 +19,8 @@ final class DeltaFetcher {
 
     private static final int MAX_CREDIT_BYTES = 2 * Outbox.BLOCK_BYTES;
     private static final int TYPICAL_DELTA_BYTES = 32;
+    private static final int MAX_FULLY_COUNTED_BYTES = 128;
+    private static final int LARGE_DELTA_DIVISOR = 16;
 
     /** A request costs its source a scan of its log, so even small ones are limited to 64 at a time. */
     private static final int MIN_RESERVED_DELTAS = 32;
@@ -80,8 +82,9 @@ final class DeltaFetcher {
         creditBytes = Math.min(creditBytes + byteCount, MAX_CREDIT_BYTES);
     }
 
-    void recordProgress(Lag lag, int batchBytes) {
-        creditBytes -= batchBytes;
+    /** The work of a batch follows its {@code deltaCount}, so the bytes of large strings count only in part. */
+    void recordProgress(Lag lag, int batchBytes, long deltaCount) {
+        creditBytes -= Math.min(batchBytes, deltaCount * MAX_FULLY_COUNTED_BYTES + batchBytes / LARGE_DELTA_DIVISOR);
         if (lag.attempt != null) {
             endAttempt(lag.attempt);
         }

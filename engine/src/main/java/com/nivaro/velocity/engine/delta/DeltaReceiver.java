@@ -124,7 +124,7 @@ final class DeltaReceiver {
         }
         DeltaFetcher.Lag lag = lags[source];
         if (lag != null && loggedSequences[source] > previousSequence) {
-            fetcher.recordProgress(lag, batchBytes);
+            fetcher.recordProgress(lag, batchBytes, Math.min(batchBytes, loggedSequences[source] - previousSequence));
         }
     }
 

@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.request.QueueAdmission;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -101,8 +102,14 @@ public final class WriteAdmission {
         PartitionState state = replicaState.getState();
         int bodyBytes = body.getRemaining();
         try {
-            owner.addWrite(
-                    new PendingWrite(request, state.prepareWrite(type, body), bodyBytes, type == FrameType.DECIDE));
+            PreparedWrite prepared = state.prepareWrite(type, body);
+            // A deferred write was admitted by the size of its body alone.
+            if (owner.getPendingWeight() >= 2L * context.config().options().maxPendingRequests()) {
+                request.refuse(ErrorCode.OVERLOADED, TOO_MANY_WRITES);
+                return;
+            }
+            int weighedBytes = (int) Math.min(Integer.MAX_VALUE, bodyBytes + state.estimateDeltaBytes(prepared));
+            owner.addWrite(new PendingWrite(request, prepared, weighedBytes, type == FrameType.DECIDE));
         } catch (VelocityException refusal) {
             request.refuse(context.schemas().translateRefusal(state, refusal));
         } catch (MalformedDataException exception) {

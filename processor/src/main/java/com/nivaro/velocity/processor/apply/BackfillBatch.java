@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.apply;
 
 import com.nivaro.velocity.processor.aggregate.Coverage;
+import com.nivaro.velocity.processor.aggregate.DeltaSizes;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
@@ -31,7 +32,11 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
 
     private static final int MAX_BYTES = 64 * 1024;
 
+    /** A batch ends with the event whose deltas may take it to this size. */
+    private static final int MAX_DELTA_BYTES = 1 << 20;
+
     private final StreamDefinition stream;
+    private final DeltaSizes deltaSizes;
     private final RetentionHorizon horizon;
     private final List<ScanPosition> positions;
     private final ScanPosition start;
@@ -45,9 +50,12 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private int scannedCount;
     private int passedEventCount;
     private int eventBytes;
+    private long deltaBytes;
 
-    private BackfillBatch(StreamDefinition stream, List<Coverage> coverages, ApplyProgress progress) {
+    private BackfillBatch(
+            StreamDefinition stream, DeltaSizes deltaSizes, List<Coverage> coverages, ApplyProgress progress) {
         this.stream = stream;
+        this.deltaSizes = deltaSizes;
         horizon = progress.getHorizon();
         positions = coverages.stream().map(Coverage::getScanPosition).toList();
         start = ScanPosition.afterOffset(
@@ -67,7 +75,7 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                     .filter(Coverage::isBackfilling)
                     .toList();
             if (!coverages.isEmpty()) {
-                return new BackfillBatch(stream, coverages, progress);
+                return new BackfillBatch(stream, DeltaSizes.create(windows.getSchema(), stream), coverages, progress);
             }
         }
         return null;
@@ -101,10 +109,13 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                 // An earlier event with this key has expired, and a key can be latched only once.
                 offsetsByKey.putLast(ByteBuffer.wrap(key), event.offset());
                 eventBytes += key.length + value.length;
+                deltaBytes += deltaSizes.estimateBytes(key.length + value.length);
             }
         }
-        boolean isFull =
-                offsetsByKey.size() == MAX_EVENT_COUNT || scannedCount == MAX_SCANNED_COUNT || eventBytes >= MAX_BYTES;
+        boolean isFull = offsetsByKey.size() == MAX_EVENT_COUNT
+                || scannedCount == MAX_SCANNED_COUNT
+                || eventBytes >= MAX_BYTES
+                || deltaBytes >= MAX_DELTA_BYTES;
         if (isFull) {
             end = ScanPosition.afterOffset(event.offset());
         }

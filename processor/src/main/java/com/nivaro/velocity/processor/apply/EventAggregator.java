@@ -152,7 +152,7 @@ final class EventAggregator {
     private void addDelta(KeyWindows secondary, int kind) {
         DeltaType type = kind == KeyWindows.KIND_BACKFILL ? DeltaType.BACKFILL : DeltaType.EVENT;
         long keyHash = secondary.hashKey(event);
-        secondary.writeInput(kind, event, outbox.getDeltaBuffer());
+        secondary.writeInput(kind, event, outbox.getDeltaBuffer(progress.getOffset()));
         outbox.endDelta(type, keyHash, progress.getOffset());
     }
 }

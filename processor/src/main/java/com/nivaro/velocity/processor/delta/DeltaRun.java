@@ -6,7 +6,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 
 /**
- * A reusable view of consecutive deltas of one type from one source to one destination: those that one log entry has
+ * A reusable view of consecutive deltas of one type from one source to one destination: those that a part of one log entry has
  * produced. A run has the same header in the outbox, in messages and in the destination's log.
  *
  * <pre>
@@ -32,7 +32,7 @@ public final class DeltaRun {
 
     long lastSequence;
 
-    /** The offset in the source partition of the command that produced the last delta. */
+    /** The offset in the source partition of the command that produced the last delta, less 1 if the next run continues it. */
     long sourceOffset;
 
     private byte[] array = {};

@@ -12,6 +12,9 @@ import java.util.Arrays;
  * its {@linkplain Timelines timeline}, so the two are equal unless data loss has been accepted.
  */
 final class OpenRuns {
+    /** A spilled run is one record of the history store, which has at most 4 MiB, and a fetched one is one message. */
+    private static final int MAX_RUN_BYTES = 3 << 20;
+
     // The fields of a destination: its last sequence number, and 0 or the end of its last run in runs.
     private static final int LAST_SEQUENCE = 0;
     private static final int RUN_END = 1;
@@ -77,6 +80,11 @@ final class OpenRuns {
         contentEnd = content.getSize();
         int run = (int) destinations[destination * DESTINATION_FIELDS + RUN_END] - RUN_FIELDS;
         if (run < 0 || runs[run + TYPE] != type.code) {
+            run = addRun(destination, type, delta);
+        } else if (runs[run + BYTES] + length > MAX_RUN_BYTES) {
+            // The offset of a run states that all deltas through that command precede the run's end.
+            runs[run + OFFSET_INCREASE] =
+                    Math.min(runs[run + OFFSET_INCREASE], (int) (sourceOffset - 1 - firstSourceOffset));
             run = addRun(destination, type, delta);
         } else {
             deltas[runs[run + LAST_DELTA] + NEXT] = delta;

@@ -37,6 +37,7 @@ public final class Outbox implements AutoCloseable {
     private int memoryLimitBytes = DEFAULT_MEMORY_LIMIT_BYTES;
     private long newRunsOffset;
     private long completedOffset;
+    private long lastDeltaOffset;
     private long schemaVersion;
 
     /** {@code recordSink} copies the key and the value of a spilled block. */
@@ -99,8 +100,15 @@ public final class Outbox implements AutoCloseable {
         return reader;
     }
 
-    /** Returns the buffer to which the caller appends one window input before each {@link #endDelta}. */
-    public ByteWriter getDeltaBuffer() {
+    /**
+     * Returns the buffer to which the caller appends one window input of the command at {@code sourceOffset}, before each
+     * {@link #endDelta}. The earlier commands of a large entry get their own runs, which leave the heap.
+     */
+    public ByteWriter getDeltaBuffer(long sourceOffset) {
+        if (openRuns.getContent().getSize() > MAX_NEW_BYTES && sourceOffset > lastDeltaOffset) {
+            completeEntry(sourceOffset - 1);
+        }
+        lastDeltaOffset = sourceOffset;
         return openRuns.getContent();
     }
 

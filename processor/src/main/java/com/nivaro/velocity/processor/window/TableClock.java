@@ -40,7 +40,7 @@ public final class TableClock {
         long cutoff = window.getCutoff(high);
         long freedTime = cutoff > gapStart && cutoff < gapEnd ? gapStart : Math.min(cutoff, latestEventTime);
         for (long low = toTime; low < high; ) {
-            long middle = (low + high) >>> 1;
+            long middle = low + (high - low) / 2;
             if (window.getCutoff(middle) >= freedTime) {
                 high = middle;
             } else {

@@ -149,6 +149,7 @@ public final class EmptyNode implements ConnectionRouter {
         if (knowsCluster) {
             throw IncomingConnection.createClusterExistsError();
         }
+        FirstSchemaLimit.requireWithinLimit(config.schema(), config.nodeId());
         if (!config.schema().getDefects().isEmpty()) {
             throw new VelocityException(
                     ErrorCode.INVALID_INPUT,
