@@ -126,6 +126,10 @@ public final class PartitionWindows implements AutoCloseable {
         return Arrays.asList(windows).subList(firstIndexByStream[streamId], firstIndexByStream[streamId + 1]);
     }
 
+    List<KeyWindows> listCurrentWindows() {
+        return Arrays.asList(currentWindows);
+    }
+
     public List<Coverage> listCoverages(int streamId) {
         return listWindows(streamId).stream()
                 .flatMap(key -> key.getColumns().listCoverages().stream())

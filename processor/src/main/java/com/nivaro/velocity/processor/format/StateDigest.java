@@ -3,11 +3,12 @@ package com.nivaro.velocity.processor.format;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A running hash of every record and window input, in the order of their application. It detects replicas that have
  * diverged. The owner proposes a command before it has applied the commands in front of it, so each digest command
- * takes a sample and carries the sample of an earlier one.
+ * takes a sample and carries the sample of an earlier one. It can also name keys, whose window values the sample then covers.
  *
  * <p>It mixes in two checksums per entry, which do not depend on how the bytes were divided among calls. Release 0.1.0
  * computed another hash, and its replicas have checkpoints at different offsets, so the entries before {@link
@@ -23,6 +24,49 @@ public final class StateDigest {
     private long sampleOffset;
     private long sampleValue;
     private long mismatchCount;
+    private @Nullable WindowAccess windows;
+    private boolean writesProbes;
+
+    /** The number of samples since this instance was created. */
+    private long sampleCount;
+
+    private long intervalRecordHash;
+    private long sampleRecordHash;
+
+    /** The window tables, whose memory differs between replicas. */
+    public interface WindowAccess {
+        /** Writes some keys; successive calls cover all. */
+        void writeProbes(ByteWriter command);
+
+        /** Consumes the result of {@link #writeProbes}, and returns a hash of the keys' values at log time. */
+        long hashProbes(ByteReader probes);
+
+        /** Checks a small part of the tables without a peer, and returns false if it is damaged. */
+        boolean verifyNextPages();
+    }
+
+    public void setWindows(WindowAccess newWindows) {
+        windows = newWindows;
+    }
+
+    /** Sets whether {@link #writeCommand} names keys. Release 0.2.0 would leave their values out of its digest. */
+    public void setWritesProbes(boolean isEnabled) {
+        writesProbes = isEnabled;
+    }
+
+    /** See {@link WindowAccess#verifyNextPages}. */
+    public boolean verifyNextWindowPages() {
+        return windows == null || windows.verifyNextPages();
+    }
+
+    public long getSampleCount() {
+        return sampleCount;
+    }
+
+    /** Returns a hash of the records between the last two samples. Replicas with equal records have sent equal deltas. */
+    public long getSampleRecordHash() {
+        return sampleRecordHash;
+    }
 
     /** Returns the offset of the last applied digest command, or 0. */
     public long getSampleOffset() {
@@ -54,6 +98,9 @@ public final class StateDigest {
     /** Mixes in the bytes that were added since the last call. Every replica must call it at the same offsets. */
     public void mixChecksums() {
         long checksums = recordChecksum.getValue() << Integer.SIZE | inputChecksum.getValue();
+        if (recordChecksum.getValue() != 0) {
+            intervalRecordHash = intervalRecordHash * MULTIPLIER + recordChecksum.getValue();
+        }
         recordChecksum.reset();
         inputChecksum.reset();
         if (isStarted && checksums != 0) {
@@ -67,7 +114,11 @@ public final class StateDigest {
 
     public void writeCommand(ByteWriter entry) {
         int prefixOffset = CommandType.DIGEST.beginCommand(entry);
-        SizePrefix.endContent(entry.writeVarLong(sampleOffset).writeLong(sampleValue), prefixOffset);
+        entry.writeVarLong(sampleOffset).writeLong(sampleValue);
+        if (writesProbes && windows != null) {
+            windows.writeProbes(entry);
+        }
+        SizePrefix.endContent(entry, prefixOffset);
     }
 
     public void applyCommand(ByteReader command, long offset) {
@@ -79,6 +130,12 @@ public final class StateDigest {
         if (ownerOffset == sampleOffset && ownerValue != sampleValue) {
             mismatchCount++;
         }
+        if (command.hasRemaining() && windows != null) {
+            mixValue(windows.hashProbes(command));
+        }
+        sampleCount++;
+        sampleRecordHash = intervalRecordHash;
+        intervalRecordHash = 0;
         sampleOffset = offset;
         sampleValue = value;
     }

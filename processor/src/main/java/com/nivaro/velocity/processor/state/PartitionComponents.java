@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.aggregate.WindowInputLog;
+import com.nivaro.velocity.processor.aggregate.WindowProbes;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.StateDigest;
@@ -27,8 +28,10 @@ public record PartitionComponents(
         WindowInputLog inputLog = new WindowInputLog(digest);
         PartitionWindows windows = new PartitionWindows(schema, partitionCount, hashSeed, inputLog);
         RecentRecords records = new RecentRecords(hashSeed, digest);
+        ApplyProgress progress = new ApplyProgress();
+        digest.setWindows(new WindowProbes(windows, progress::getLogTime));
         return new PartitionComponents(
-                new ApplyProgress(),
+                progress,
                 digest,
                 records,
                 windows,

@@ -65,6 +65,10 @@ final class RecordPool {
         return page << INDEX_BITS;
     }
 
+    static int getPage(int id) {
+        return id >>> INDEX_BITS;
+    }
+
     long getAddress(int id) {
         return addresses[id >>> INDEX_BITS] + (long) (id & INDEX_MASK) * recordBytes;
     }

@@ -32,6 +32,7 @@ final class SlidingTotals implements AutoCloseable {
     private final BlockCache blocks = new BlockCache(allocator);
     private final ExpiryQueue queue = new ExpiryQueue(allocator);
     private final KeyTable keys;
+    private final PageChecksums checksums;
     private final EntryCodec codec;
     private final Prefetcher prefetcher;
     private final long[] buffer;
@@ -47,6 +48,12 @@ final class SlidingTotals implements AutoCloseable {
         columnCount = codec.getColumnCount();
         readTotalsOffset = LOG_TOTALS_OFFSET + columnCount * Long.BYTES;
         keys = new KeyTable(allocator, blocks, readTotalsOffset + columnCount * Long.BYTES);
+        checksums = new PageChecksums(keys, LOG_TOTALS_OFFSET, 2 * columnCount);
+    }
+
+    /** See {@link PageChecksums#verifyNextPage}. */
+    boolean verifyNextPage() {
+        return checksums.verifyNextPage();
     }
 
     KeyTable getKeys() {
@@ -77,8 +84,8 @@ final class SlidingTotals implements AutoCloseable {
         int index = 0;
         do {
             long entry = codec.getEntry(index, id);
-            addToTotals(content + LOG_TOTALS_OFFSET, entry, 1);
-            addToTotals(content + readTotalsOffset, entry, 1);
+            addToTotals(id, content + LOG_TOTALS_OFFSET, entry, 1);
+            addToTotals(id, content + readTotalsOffset, entry, 1);
             queue.addEntry(time, entry, logCutoff);
         } while (++index < codec.getEntryCount());
         addToWord(content, index);
@@ -145,16 +152,18 @@ final class SlidingTotals implements AutoCloseable {
         prefetcher.drainQueue();
     }
 
-    private void addToTotals(long totals, long entry, long sign) {
+    private void addToTotals(int id, long totals, long entry, long sign) {
         addToWord(totals + (long) codec.getDigitColumn(entry) * Long.BYTES, sign * codec.getDigit(entry));
         addToWord(totals + (long) codec.getUnitColumn(entry) * Long.BYTES, sign * EntryCodec.getUnit(entry));
+        checksums.addDifference(id, sign * codec.getDigit(entry) + sign * EntryCodec.getUnit(entry));
     }
 
     /** Adds the first entries of the buffer, times {@code sign}, to the totals of the read edge. */
     private void updateReadTotals(int entryCount, long sign) {
         prefetchContents(entryCount);
         for (int index = 0; index < entryCount; index++) {
-            addToTotals(keys.getContent(EntryCodec.getId(buffer[index])) + readTotalsOffset, buffer[index], sign);
+            int id = EntryCodec.getId(buffer[index]);
+            addToTotals(id, keys.getContent(id) + readTotalsOffset, buffer[index], sign);
         }
     }
 
@@ -165,7 +174,7 @@ final class SlidingTotals implements AutoCloseable {
         for (int index = 0; index < entryCount; index++) {
             int id = EntryCodec.getId(buffer[index]);
             long content = keys.getContent(id);
-            addToTotals(content + LOG_TOTALS_OFFSET, buffer[index], -1);
+            addToTotals(id, content + LOG_TOTALS_OFFSET, buffer[index], -1);
             long references = addToWord(content, -1);
             buffer[unusedCount] = id;
             // Without a branch, because whether an entry is the last of its key is unpredictable.

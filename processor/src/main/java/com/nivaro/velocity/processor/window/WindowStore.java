@@ -174,6 +174,25 @@ public final class WindowStore implements AutoCloseable {
         while (sweepWindows(logTime)) {}
     }
 
+    /** See {@link KeyCursor#visitKeys}. */
+    public boolean visitKeys(KeyCursor cursor, int maxRecordCount, KeyCursor.KeyVisitor visitor) {
+        requireOpen();
+        return cursor.visitKeys(this, listKeyTables(), maxRecordCount, visitor);
+    }
+
+    List<KeyTable> listKeyTables() {
+        return Stream.concat(
+                        Arrays.stream(tables).flatMap(WindowTable::streamTotals).map(SlidingTotals::getKeys),
+                        Arrays.stream(otherTables).map(table -> table.trees.getKeys()))
+                .toList();
+    }
+
+    /** Checks one page of each window of exact totals, in turn, and returns false if a total has changed by itself. */
+    public boolean verifyNextPages() {
+        requireOpen();
+        return Arrays.stream(tables).flatMap(WindowTable::streamTotals).allMatch(SlidingTotals::verifyNextPage);
+    }
+
     /** Returns the number of keys in the window that has the most, including expired keys not yet swept. */
     public long getKeyCount() {
         long keyCount = 0;

@@ -5,8 +5,10 @@ import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.WindowSpec;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +60,10 @@ final class WindowTable implements AutoCloseable {
     KeyTable findKeys() {
         SlidingTotals lowest = totalsByDigit[0];
         return lowest == null ? null : lowest.getKeys();
+    }
+
+    Stream<SlidingTotals> streamTotals() {
+        return Arrays.stream(totalsByDigit).filter(Objects::nonNull);
     }
 
     long getKeyCount() {
