@@ -4,8 +4,14 @@ import com.nivaro.velocity.server.config.ConfigException;
 import com.sun.management.UnixOperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
-/** Divides the process's file descriptors, so that no number of connections starves the log, the stores or the peers. */
-public record DescriptorBudget(int clientCount, int handshakeCount, int httpConnectionCount) {
+/**
+ * Divides the process's file descriptors, so that no number of connections or stored files starves the log, the merges
+ * or the peers.
+ *
+ * @param lookupDescriptorCount the descriptors of the stored files that stay open for lookups
+ */
+public record DescriptorBudget(
+        int clientCount, int handshakeCount, int httpConnectionCount, int lookupDescriptorCount) {
     private static final int MIN_DESCRIPTOR_LIMIT = 1024;
     private static final int MIN_RESERVED_COUNT = 512;
     private static final int MAX_CLIENT_COUNT = 65_536;
@@ -28,6 +34,7 @@ public record DescriptorBudget(int clientCount, int handshakeCount, int httpConn
         return new DescriptorBudget(
                 (int) Math.min(connectionCount / 2, MAX_CLIENT_COUNT),
                 (int) Math.min(connectionCount / 8, MAX_HANDSHAKE_COUNT),
-                (int) Math.min(connectionCount * 3 / 8, MAX_HTTP_CONNECTION_COUNT));
+                (int) Math.min(connectionCount * 3 / 8, MAX_HTTP_CONNECTION_COUNT),
+                (int) Math.min((descriptorLimit - connectionCount) / 3, Integer.MAX_VALUE));
     }
 }

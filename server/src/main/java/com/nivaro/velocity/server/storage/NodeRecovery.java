@@ -6,10 +6,12 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.raft.log.LogPosition;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
+import com.nivaro.velocity.server.network.DescriptorBudget;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.file.CachedFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.WalOptions;
@@ -58,6 +60,8 @@ public final class NodeRecovery {
     /** Opens the stores of {@code partitions} without their states, and deletes those of replicas that have moved away. */
     public static Checkpoints openStores(
             NodeConfig config, Schema schema, CheckpointStorage storage, List<Integer> partitions) throws IOException {
+        CachedFile.setMaxOpenCount(
+                DescriptorBudget.readBudget().lookupDescriptorCount() / CachedFile.DESCRIPTORS_PER_FILE);
         storage.deleteOtherPartitions(partitions);
         Checkpoints checkpoints = new Checkpoints(new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
         runInParallel(

@@ -12,6 +12,7 @@ import java.nio.charset.Charset;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * A file for {@link BatchReads}, which needs the descriptor that a {@code FileChannel} hides. It is opened with {@code
@@ -29,6 +30,9 @@ public final class NativeFile implements AutoCloseable {
             linkFunction("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(2));
     private static final MethodHandle CLOSE = linkFunction("close", FunctionDescriptor.ofVoid(JAVA_INT));
 
+    private static final AtomicInteger DESCRIPTOR_COUNT = new AtomicInteger();
+    private static volatile int maxDescriptorCount = Integer.MAX_VALUE;
+
     private final Path path;
     private boolean canOpen;
     private boolean isClosed;
@@ -45,9 +49,17 @@ public final class NativeFile implements AutoCloseable {
         return linker.downcallHandle(linker.defaultLookup().findOrThrow(name), function, options);
     }
 
-    /** Returns {@link #NO_DESCRIPTOR} if the platform or the file system does not permit it, or after {@link #close}. */
+    /** Bounds the descriptors of all instances, because a batch of reads holds those of any number of files. */
+    static void setMaxDescriptorCount(int count) {
+        maxDescriptorCount = count;
+    }
+
+    /**
+     * Returns {@link #NO_DESCRIPTOR} if the platform, the file system or {@link #setMaxDescriptorCount} does not permit
+     * it, or after {@link #close}.
+     */
     synchronized int getDescriptor() {
-        if (canOpen) {
+        if (canOpen && DESCRIPTOR_COUNT.get() < maxDescriptorCount) {
             canOpen = false;
             byte[] name =
                     (path.toAbsolutePath() + "\0").getBytes(Charset.forName(System.getProperty("sun.jnu.encoding")));
@@ -56,6 +68,7 @@ public final class NativeFile implements AutoCloseable {
             } catch (Throwable cause) {
                 throw new IllegalStateException("cannot call open for " + path, cause);
             }
+            DESCRIPTOR_COUNT.addAndGet(descriptor == NO_DESCRIPTOR ? 0 : 1);
         }
         return descriptor;
     }
@@ -88,6 +101,7 @@ public final class NativeFile implements AutoCloseable {
         } catch (Throwable cause) {
             throw new IllegalStateException("cannot call close for " + path, cause);
         }
+        DESCRIPTOR_COUNT.decrementAndGet();
         descriptor = NO_DESCRIPTOR;
     }
 }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history.index;
 
 import com.nivaro.velocity.storage.file.BatchReads;
+import com.nivaro.velocity.storage.file.CachedFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.DeferredReads;
 import com.nivaro.velocity.storage.file.DirectFiles;
@@ -8,6 +9,7 @@ import com.nivaro.velocity.storage.file.NativeFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -49,10 +51,12 @@ public final class CandidateCursor {
         while (needsPage()) {
             ByteBuffer buffer = SCRATCH.get().buffer.clear().limit(PageFile.PAGE_BYTES);
             OpenSlice.SharedFile pending = getPendingFile();
-            if (DeferredReads.tryReadBlock(pending.nativeFile, pageIndex * PageFile.PAGE_BYTES, buffer)) {
-                buffer.flip();
-            } else {
-                pending.file.readPages(pending.getChannel(), pageIndex, buffer);
+            try (CachedFile.Handle handle = pending.cached.acquireHandle()) {
+                if (DeferredReads.tryReadBlock(handle.getNativeFile(), pageIndex * PageFile.PAGE_BYTES, buffer)) {
+                    buffer.flip();
+                } else {
+                    pending.file.readPages(handle.getChannel(), pageIndex, buffer);
+                }
             }
             acceptPage(buffer);
         }
@@ -90,12 +94,14 @@ public final class CandidateCursor {
         return slice != null;
     }
 
-    /** Returns the read of the page that {@link #needsPage} has found missing. */
-    BatchReads.Request createRequest() {
+    /** Returns the read of the page that {@link #needsPage} has found missing. The caller closes {@code handles} after it. */
+    BatchReads.Request createRequest(List<CachedFile.Handle> handles) {
+        CachedFile.Handle handle = getPendingFile().cached.acquireHandle();
+        handles.add(handle);
         return new BatchReads.Request() {
             @Override
             public NativeFile getFile() {
-                return getPendingFile().nativeFile;
+                return handle.getNativeFile();
             }
 
             @Override

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history.index;
 
 import com.nivaro.velocity.storage.file.BatchReads;
+import com.nivaro.velocity.storage.file.CachedFile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,15 +43,22 @@ public final class IndexLookup implements AutoCloseable {
 
     /** A single page is left to its cursor, because a blocking read is as cheap. */
     static void readFirstPages(List<CandidateCursor> cursors) throws IOException {
+        while (tryReadPendingPages(cursors)) {}
+    }
+
+    private static boolean tryReadPendingPages(List<CandidateCursor> cursors) throws IOException {
         List<BatchReads.Request> requests = new ArrayList<>();
-        do {
-            requests.clear();
+        List<CachedFile.Handle> handles = new ArrayList<>();
+        try {
             for (CandidateCursor cursor : cursors) {
                 if (cursor.needsPage()) {
-                    requests.add(cursor.createRequest());
+                    requests.add(cursor.createRequest(handles));
                 }
             }
-        } while (requests.size() > 1 && BatchReads.tryReadBlocks(requests));
+            return requests.size() > 1 && BatchReads.tryReadBlocks(requests);
+        } finally {
+            handles.forEach(CachedFile.Handle::close);
+        }
     }
 
     @Override

@@ -1,17 +1,15 @@
 package com.nivaro.velocity.storage.history.index;
 
-import com.nivaro.velocity.storage.file.NativeFile;
+import com.nivaro.velocity.storage.file.CachedFile;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.ClosedChannelException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import org.HdrHistogram.WriterReaderPhaser;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The channels that lookups share, and the filter, of a slice. Thread-safe. */
+/** The files that lookups share, and the filter, of a slice. Thread-safe. */
 final class OpenSlice {
     private static final Logger LOGGER = LoggerFactory.getLogger(OpenSlice.class);
 
@@ -29,9 +27,9 @@ final class OpenSlice {
         mainFile = new SharedFile(slice.getMainFile(directory));
         historyFile = new SharedFile(slice.getHistoryFile(directory));
         try {
-            mainFile.getChannel();
+            mainFile.requireFile();
             if (slice.historyPageCount() > 0) {
-                historyFile.getChannel();
+                historyFile.requireFile();
             }
         } catch (IOException failure) {
             closeFiles();
@@ -51,36 +49,24 @@ final class OpenSlice {
     }
 
     void closeFiles() {
-        mainFile.closeChannel();
-        historyFile.closeChannel();
+        mainFile.cached.close();
+        historyFile.cached.close();
     }
 
     static final class SharedFile {
         final PageFile file;
-        final NativeFile nativeFile;
-        private @Nullable FileChannel channel;
-        private boolean isClosed;
+        final CachedFile cached;
 
         SharedFile(PageFile file) {
             this.file = file;
-            nativeFile = new NativeFile(file.path());
+            cached = new CachedFile(file.path(), file::openChannel);
         }
 
-        /** Opens the file again if the interrupt of one lookup has closed its channel. */
-        synchronized FileChannel getChannel() throws IOException {
-            if (isClosed) {
-                throw new ClosedChannelException();
+        /** Throws if the file is missing or too short. */
+        private void requireFile() throws IOException {
+            try (CachedFile.Handle handle = cached.acquireHandle()) {
+                handle.getChannel();
             }
-            if (channel == null || !channel.isOpen()) {
-                channel = file.openChannel();
-            }
-            return channel;
-        }
-
-        private synchronized void closeChannel() {
-            isClosed = true;
-            closeInput(channel);
-            nativeFile.close();
         }
     }
 }
