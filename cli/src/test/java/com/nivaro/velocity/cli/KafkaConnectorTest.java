@@ -22,6 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -216,6 +217,16 @@ final class KafkaConnectorTest {
                 waitUntil("every valid record in the new cluster", () -> countEvents(client) == 3);
             }
             restarted.stopGracefully();
+
+            sendRecord(producer, "deleted", createValue(0, 1));
+            producer.flush();
+            admin.deleteRecords(Map.of(new TopicPartition("charges", 0), RecordsToDelete.beforeOffset(5)))
+                    .all()
+                    .get();
+            Connector afterGap = startConnector(broker);
+            assertThat(afterGap.process().waitFor(TIMEOUT)).isTrue();
+            assertThat(afterGap.process().exitValue()).isOne();
+            assertThat(afterGap.logFile()).content().contains("to 4 of charges-0", "--to-earliest");
         }
     }
 

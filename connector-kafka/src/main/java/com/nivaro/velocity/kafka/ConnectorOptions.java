@@ -32,12 +32,21 @@ public record ConnectorOptions(
             ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed",
             ProducerConfig.ACKS_CONFIG, "all");
 
+    /** Kafka limits only the compressed bytes of a poll, so its memory is this many of the largest records. */
+    static final int MAX_POLL_RECORD_COUNT = 16;
+
     public ConnectorOptions {
         if (!clientProperties.containsKey(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG)) {
             throw new IllegalArgumentException("set --bootstrap-servers, or bootstrap.servers in --kafka-properties");
         }
         if (topics.contains(deadLetterTopic)) {
             throw new IllegalArgumentException("--dead-letter-topic %s is also a --topic".formatted(deadLetterTopic));
+        }
+        String resetPolicy = clientProperties.getOrDefault(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        if (!List.of("none", "earliest").contains(resetPolicy.strip())) {
+            throw new IllegalArgumentException(
+                    "the Kafka property auto.offset.reset=%s would skip records; remove it, and to start a new group later than at the earliest offset, set its offsets with kafka-consumer-groups.sh --reset-offsets"
+                            .formatted(resetPolicy));
         }
         for (Map.Entry<String, String> fixed : FIXED_PROPERTIES.entrySet()) {
             String value = clientProperties.getOrDefault(fixed.getKey(), fixed.getValue());
@@ -50,9 +59,9 @@ public record ConnectorOptions(
 
     Map<String, Object> createConsumerConfig() {
         Map<String, Object> config = createClientConfig();
-        // With "earliest", the consumer would skip deleted records silently; ConsumerLoop seeks and reports them.
-        config.putIfAbsent(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
-        config.putIfAbsent(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 2_000);
+        // With "earliest", the consumer would skip deleted records silently; ConsumerPositions makes every seek.
+        config.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "none");
+        config.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, MAX_POLL_RECORD_COUNT);
         config.putIfAbsent(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
         config.put(ConsumerConfig.GROUP_ID_CONFIG, groupId);
         config.put(ConsumerConfig.KEY_DESERIALIZER_CLASS_CONFIG, ByteArrayDeserializer.class);

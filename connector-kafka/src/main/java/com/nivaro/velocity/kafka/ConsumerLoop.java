@@ -13,7 +13,6 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRebalanceListener;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.NoOffsetForPartitionException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -37,13 +36,16 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     private final OffsetTracker offsets = new OffsetTracker();
     private final GroupProgress progress;
     private final RetryPolicy retries;
+    private final ConsumerPositions positions;
     private final OffsetCommitter committer;
+    private final EndDetector endDetector;
     private boolean isClosing;
     private volatile ConnectorStatus status = new ConnectorStatus(new IngestCounts(0, 0, 0, 0), 0, 0, Set.of());
 
     /** {@code drainTimeout} is how long a rebalance or a shutdown waits for the appends in flight. */
     ConsumerLoop(
             Consumer<byte[], byte[]> consumer,
+            TopicAdmin admin,
             DeadLetterWriter deadLetters,
             RecordMapping mapping,
             Destination destination,
@@ -59,23 +61,38 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         this.progress = progress;
         retries = new RetryPolicy(log::writeLine);
         converter = new RecordConverter(mapping, destination, pipeline, offsets, retries, log);
-        committer = new OffsetCommitter(consumer, destination, progress, this::getCompletedOffsets, retries, log);
+        positions = new ConsumerPositions(consumer, admin, progress, converter, log);
+        committer = new OffsetCommitter(
+                consumer, destination, admin, positions, progress, this::getCompletedOffsets, retries, log);
+        endDetector = new EndDetector(consumer, admin, log);
     }
 
     /** Keeps polling while the pipeline is full, with every partition paused, so that an outage causes no rebalance. */
     void pollRecords() {
         pipeline.processOutcomes();
-        rewindPartitions(committer.commitInBackground());
+        if (positions.initializePartitions()) {
+            committer.restartMark();
+        }
+        committer.commitInBackground();
         convertBatches();
         rejections.endIntervalIfDue();
-        if (isFull()) {
+        String gap = positions.findGap();
+        // The records that have been polled are finished first, because Kafka may have deleted them too.
+        if (gap != null && getPendingCount() == 0) {
+            committer.commitNow();
+            throw new IllegalStateException(gap);
+        }
+        if (isFull() || gap != null) {
             consumer.pause(consumer.assignment());
         } else {
-            consumer.resume(consumer.paused());
+            consumer.resume(
+                    consumer.paused().stream().filter(positions::isInitialized).toList());
         }
-        ConsumerRecords<byte[], byte[]> records = pollConsumer();
-        progress.recordPoll(records);
-        converter.addBatch(records);
+        Duration timeout = getPendingCount() > 0 || !progress.isChecked() ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT;
+        while (pollConsumer(timeout) && converter.canExtendBatch()) {
+            timeout = Duration.ZERO;
+        }
+        converter.closeBatch();
         convertBatches();
         status = new ConnectorStatus(
                 pipeline.getCounts(),
@@ -89,8 +106,9 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         return getPendingCount() == 0
                 && progress.isChecked()
                 && !status.assignment().isEmpty()
-                && status.assignment().stream()
-                        .allMatch(partition -> consumer.currentLag(partition).orElse(1) <= 0);
+                && status.assignment().stream().allMatch(positions::isInitialized)
+                && positions.findGap() == null
+                && endDetector.isAtEnd(status.assignment(), positions.getSeekCount());
     }
 
     ConnectorStatus getStatus() {
@@ -100,12 +118,13 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     /** Waits for the appends in flight, and commits. Whatever remains is delivered again, to this or another consumer. */
     IngestCounts drainAndCommit() {
         long deadlineNanos = System.nanoTime() + drainTimeout.toNanos();
+        converter.closeBatch();
         do {
             convertBatches();
             pipeline.waitForOutcomes();
         } while ((progress.isChecked() ? getPendingCount() : pipeline.getPendingCount()) > 0
                 && System.nanoTime() - deadlineNanos < 0);
-        rewindPartitions(committer.commitNow());
+        committer.commitNow();
         return pipeline.getCounts();
     }
 
@@ -118,10 +137,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
 
     @Override
     public void onPartitionsAssigned(Collection<TopicPartition> partitions) {
-        committer.addPartitions(partitions);
-        if (isFull()) {
-            consumer.pause(partitions);
-        }
+        positions.addPartitions(partitions);
         status = new ConnectorStatus(
                 status.counts(), status.pendingCount(), status.retryCount(), Set.copyOf(consumer.assignment()));
         log.writeLine("assigned partitions: "
@@ -142,8 +158,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
     // Appends still in flight continue: each is applied once, whichever consumer's attempt arrives first.
     @Override
     public void onPartitionsLost(Collection<TopicPartition> partitions) {
-        converter.removePartitions(partitions);
-        progress.removePartitions(partitions);
+        positions.removePartitions(partitions);
         Set<TopicPartition> remaining = new HashSet<>(status.assignment());
         remaining.removeAll(partitions);
         status = new ConnectorStatus(status.counts(), status.pendingCount(), status.retryCount(), remaining);
@@ -162,37 +177,26 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         rejections.logRejection(record, cause);
     }
 
-    private ConsumerRecords<byte[], byte[]> pollConsumer() {
+    /** Returns whether the poll had records. */
+    private boolean pollConsumer(Duration timeout) {
         try {
-            return consumer.poll(
-                    getPendingCount() > 0 || !progress.isChecked() ? BUSY_POLL_TIMEOUT : IDLE_POLL_TIMEOUT);
-        } catch (NoOffsetForPartitionException newGroup) {
-            consumer.seekToBeginning(newGroup.partitions());
-        } catch (OffsetOutOfRangeException missing) {
-            log.writeLine(
-                    "Kafka no longer has the offsets %s, so records may be lost; continuing with those that it has"
-                            .formatted(missing.offsetOutOfRangePartitions()));
-            consumer.seekToBeginning(missing.partitions());
-            if (missing instanceof LogTruncationException truncation) {
-                truncation.divergentOffsets().forEach(consumer::seek);
+            ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+            converter.addRecords(records);
+            return !records.isEmpty();
+        } catch (NoOffsetForPartitionException _) {
+            // Only a partition that is not initialized has no position.
+            return false;
+        } catch (OffsetOutOfRangeException failure) {
+            if (positions.handleOffsetOutOfRange(failure)) {
+                committer.commitNow();
             }
+            return false;
         }
-        return ConsumerRecords.empty();
     }
 
     private void convertBatches() {
         if (progress.isChecked()) {
             converter.convertBatches();
-        }
-    }
-
-    private void rewindPartitions(Map<TopicPartition, Long> rewindOffsets) {
-        if (!rewindOffsets.isEmpty()) {
-            log.writeLine(
-                    "the cluster was restored from a backup, has accepted data loss or is another cluster; reading again from the offsets %s"
-                            .formatted(rewindOffsets));
-            converter.removePartitions(rewindOffsets.keySet());
-            rewindOffsets.forEach(consumer::seek);
         }
     }
 

@@ -11,6 +11,8 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.clients.producer.RecordMetadata;
+import org.apache.kafka.common.InvalidRecordException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.RecordTooLargeException;
 import org.apache.kafka.common.header.Header;
 
@@ -19,10 +21,16 @@ final class DeadLetterWriter {
     private static final int MAX_PENDING_COUNT = 4_096;
     private static final long MAX_PENDING_BYTES = 16L << 20;
 
+    /** One for each cause of a refusal, and one that succeeds. */
+    private static final int MAX_ATTEMPT_COUNT = 4;
+
     private final Producer<byte[], byte[]> producer;
     private final String topic;
     private final ArrayDeque<DeadLetter> pendingLetters = new ArrayDeque<>();
     private long pendingBytes;
+
+    /** Whether the topic has refused a letter without a key, as a compacted topic does. */
+    private boolean requiresKey;
 
     private record DeadLetter(
             ConsumerRecord<byte[], byte[]> record, VelocityException cause, Future<RecordMetadata> result) {}
@@ -36,21 +44,17 @@ final class DeadLetterWriter {
     static int getByteCount(ConsumerRecord<byte[], byte[]> record) {
         int byteCount = record.serializedKeySize() + record.serializedValueSize();
         for (Header header : record.headers()) {
-            byteCount += header.value() == null ? 0 : header.value().length;
+            byteCount += header.key().length() + (header.value() == null ? 0 : header.value().length);
         }
         return Math.max(byteCount, 0);
     }
 
     void sendRecord(ConsumerRecord<byte[], byte[]> record, VelocityException cause) {
-        ProducerRecord<byte[], byte[]> copy = new ProducerRecord<>(
-                topic,
-                null,
-                record.key(),
-                record.value(),
-                List.of(record.headers().toArray()));
-        pendingLetters.add(new DeadLetter(record, cause, sendWithCause(copy, record, cause)));
+        Future<RecordMetadata> result = sendLetter(record, cause, true);
+        pendingLetters.add(new DeadLetter(record, cause, result));
         pendingBytes += getByteCount(record);
-        if (pendingLetters.size() >= MAX_PENDING_COUNT || pendingBytes >= MAX_PENDING_BYTES) {
+        // A send that is done already has usually failed, after blocking for max.block.ms, as each further one would.
+        if (result.isDone() || pendingLetters.size() >= MAX_PENDING_COUNT || pendingBytes >= MAX_PENDING_BYTES) {
             waitUntilDurable();
         }
     }
@@ -74,22 +78,50 @@ final class DeadLetterWriter {
         pendingBytes = 0;
     }
 
+    /** Sends the letter in another form if the topic refuses it, since it would otherwise block its partition for ever. */
     private void waitForLetter(DeadLetter letter) throws ExecutionException, InterruptedException {
-        try {
-            letter.result().get();
-        } catch (ExecutionException exception) {
-            if (!(exception.getCause() instanceof RecordTooLargeException)) {
-                throw exception;
+        Future<RecordMetadata> result = letter.result();
+        boolean hasPayload = true;
+        for (int attemptCount = 1; ; attemptCount++) {
+            try {
+                result.get();
+                return;
+            } catch (ExecutionException exception) {
+                Throwable cause = exception.getCause();
+                if (attemptCount == MAX_ATTEMPT_COUNT) {
+                    throw exception;
+                } else if (cause instanceof RecordTooLargeException) {
+                    hasPayload = false;
+                } else if (cause instanceof InvalidRecordException) {
+                    requiresKey = true;
+                } else if (cause == null || cause.getClass() != KafkaException.class) {
+                    // A plain KafkaException is what the other letters in the batch of an invalid one get.
+                    throw exception;
+                }
+                result = sendLetter(letter.record(), letter.cause(), hasPayload);
             }
-            // A record that the dead-letter topic cannot hold would otherwise block its partition for ever.
-            ProducerRecord<byte[], byte[]> reference = new ProducerRecord<>(topic, new byte[0]);
-            addHeader(reference, "velocity.payload.omitted", "true");
-            sendWithCause(reference, letter.record(), letter.cause()).get();
         }
     }
 
-    private Future<RecordMetadata> sendWithCause(
-            ProducerRecord<byte[], byte[]> letter, ConsumerRecord<byte[], byte[]> record, VelocityException cause) {
+    private Future<RecordMetadata> sendLetter(
+            ConsumerRecord<byte[], byte[]> record, VelocityException cause, boolean hasPayload) {
+        byte[] key = hasPayload ? record.key() : null;
+        if (key == null && requiresKey) {
+            key = "%s-%s@%s"
+                    .formatted(record.topic(), record.partition(), record.offset())
+                    .getBytes(UTF_8);
+        }
+        ProducerRecord<byte[], byte[]> letter = hasPayload
+                ? new ProducerRecord<>(
+                        topic,
+                        null,
+                        key,
+                        record.value(),
+                        List.of(record.headers().toArray()))
+                : new ProducerRecord<>(topic, key, new byte[0]);
+        if (!hasPayload) {
+            addHeader(letter, "velocity.payload.omitted", "true");
+        }
         addHeader(letter, "velocity.error.code", cause.getCode().getExternalName());
         addHeader(letter, "velocity.error.message", String.valueOf(cause.getMessage()));
         addHeader(letter, "velocity.source.topic", record.topic());

@@ -5,8 +5,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +21,7 @@ final class GroupProgress {
     private final Set<TopicPartition> uncheckedPartitions = new HashSet<>();
 
     /** The offsets that release 0.1.0 or an operator has committed, which have no mark. */
-    private final Map<TopicPartition, Long> unmarkedOffsets = new HashMap<>();
+    private final Map<TopicPartition, OffsetAndMetadata> unmarkedOffsets = new HashMap<>();
 
     private @Nullable String previousMark;
 
@@ -34,14 +34,18 @@ final class GroupProgress {
         return uncheckedPartitions.isEmpty();
     }
 
-    void addPartition(TopicPartition partition, @Nullable OffsetAndMetadata committed) {
-        ResumePoints points = ResumePoints.parse(committed == null ? "" : committed.metadata());
+    /** {@code topicId} is the current one, which is assumed for an offset that was committed without any. */
+    void addPartition(TopicPartition partition, OffsetAndMetadata committed, String topicId) {
+        ResumePoints points = ResumePoints.parse(committed, topicId);
         pointsByPartition.put(partition, points);
         uncheckedPartitions.add(partition);
-        if (committed != null && (points.isEmpty() || points.getOffset() != committed.offset())) {
-            pointsByPartition.put(partition, new ResumePoints());
-            unmarkedOffsets.put(partition, committed.offset());
+        if (points.isEmpty()) {
+            unmarkedOffsets.put(partition, committed);
         }
+    }
+
+    Set<TopicPartition> getPartitions() {
+        return Set.copyOf(pointsByPartition.keySet());
     }
 
     void removePartitions(Collection<TopicPartition> partitions) {
@@ -50,14 +54,26 @@ final class GroupProgress {
         unmarkedOffsets.keySet().removeAll(partitions);
     }
 
-    /** Records where a new group starts. */
-    void recordPoll(ConsumerRecords<?, ?> records) {
-        for (TopicPartition partition : records.partitions()) {
-            ResumePoints points = pointsByPartition.get(partition);
-            if (points != null && points.isEmpty() && !unmarkedOffsets.containsKey(partition)) {
-                points.addPoint(records.records(partition).getFirst().offset(), ResumePoints.START_MARK);
+    /** Withdraws the progress above {@code end}, where Kafka has other records than those that were read. */
+    void truncatePartition(TopicPartition partition, OffsetAndMetadata end) {
+        unmarkedOffsets.computeIfPresent(partition, (_, offset) -> offset.offset() > end.offset() ? end : offset);
+        Objects.requireNonNull(pointsByPartition.get(partition)).truncatePoints(end);
+    }
+
+    /** Withdraws all progress in the topics that have another id in {@code topicIds}, and returns their new offsets. */
+    Map<TopicPartition, OffsetAndMetadata> restartReplacedTopics(Map<String, String> topicIds) {
+        Map<TopicPartition, OffsetAndMetadata> rewindOffsets = new HashMap<>();
+        pointsByPartition.replaceAll((partition, points) -> {
+            String topicId = topicIds.getOrDefault(partition.topic(), points.getTopicId());
+            if (topicId.equals(points.getTopicId())) {
+                return points;
             }
-        }
+            ResumePoints start = ResumePoints.createStart(topicId, 0);
+            rewindOffsets.put(partition, start.createCommit());
+            unmarkedOffsets.remove(partition);
+            return start;
+        });
+        return rewindOffsets;
     }
 
     /**
@@ -67,30 +83,29 @@ final class GroupProgress {
      * @param completedOffsets every record below them was acknowledged before the mark
      * @throws IllegalStateException if it is unknown which records the cluster holds
      */
-    Map<TopicPartition, Long> applyHistory(Lineage lineage, Map<TopicPartition, OffsetAndMetadata> completedOffsets) {
+    Map<TopicPartition, OffsetAndMetadata> applyHistory(
+            Lineage lineage, Map<TopicPartition, OffsetAndMetadata> completedOffsets) {
         // An acknowledgement since the previous mark can be from before the fork.
         boolean hasForked = previousMark != null && lineage.hasForkedSince(previousMark);
         String mark = lineage.getMark();
-        Map<TopicPartition, Long> rewindOffsets = new HashMap<>();
+        Map<TopicPartition, OffsetAndMetadata> rewindOffsets = new HashMap<>();
         pointsByPartition.forEach((partition, points) -> {
-            Long unmarkedOffset = unmarkedOffsets.get(partition);
+            OffsetAndMetadata unmarkedOffset = unmarkedOffsets.get(partition);
             OffsetAndMetadata completed = completedOffsets.get(partition);
             if (unmarkedOffset != null) {
                 if (lineage.hasForked() && !trustsOffsets) {
                     throw createUnknownOffsetError(partition);
                 }
                 points.addPoint(unmarkedOffset, mark);
-            } else if (!points.isEmpty() && (hasForked || uncheckedPartitions.contains(partition))) {
-
+            } else if (hasForked || uncheckedPartitions.contains(partition)) {
                 boolean hasLostPoints = points.removeLostPoints(lineage);
                 if (points.isEmpty()) {
                     throw createUnknownOffsetError(partition);
                 } else if (hasLostPoints || hasForked) {
-                    rewindOffsets.put(partition, points.getOffset());
+                    rewindOffsets.put(partition, points.createCommit());
                 }
             } else if (completed != null) {
-                // A new group that has read only transaction markers has no point yet.
-                points.addPoint(completed.offset(), points.isEmpty() ? ResumePoints.START_MARK : mark);
+                points.addPoint(completed, mark);
             }
         });
         previousMark = mark;

@@ -45,6 +45,7 @@ public record KafkaConnector(ConnectorOptions options, RecordMapping mapping, Co
                 KafkaConsumer<byte[], byte[]> consumer = new KafkaConsumer<>(options.createConsumerConfig())) {
             ConsumerLoop loop = new ConsumerLoop(
                     consumer,
+                    new TopicAdmin.Brokers(admin),
                     new DeadLetterWriter(producer, options.deadLetterTopic()),
                     mapping,
                     destination,

@@ -3,9 +3,8 @@ package com.nivaro.velocity.kafka;
 import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.ingest.RetryPolicy;
 import java.time.Duration;
-import java.util.Collection;
+import java.util.HashMap;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -17,7 +16,10 @@ import org.apache.kafka.common.errors.RebalanceInProgressException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
 
-/** Marks the cluster's history after the completed records, and commits their offsets together with that mark. */
+/**
+ * Marks the cluster's history after the completed records, checks that their topics have not been replaced, and commits
+ * their offsets together with that mark.
+ */
 final class OffsetCommitter {
     private static final Duration COMMIT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(10);
@@ -27,6 +29,8 @@ final class OffsetCommitter {
 
     private final Consumer<byte[], byte[]> consumer;
     private final Destination destination;
+    private final TopicAdmin admin;
+    private final ConsumerPositions positions;
     private final GroupProgress progress;
     private final Supplier<Map<TopicPartition, OffsetAndMetadata>> completedOffsets;
     private final RetryPolicy retries;
@@ -35,33 +39,38 @@ final class OffsetCommitter {
     private long lastMarkNanos = System.nanoTime();
     private long nextCheckNanos = lastMarkNanos;
 
-    private record PendingMark(Map<TopicPartition, OffsetAndMetadata> offsets, CompletableFuture<Lineage> lineage) {}
+    private record PendingMark(
+            Map<TopicPartition, OffsetAndMetadata> offsets,
+            CompletableFuture<Lineage> lineage,
+            CompletableFuture<Map<String, String>> topicIds) {}
 
     OffsetCommitter(
             Consumer<byte[], byte[]> consumer,
             Destination destination,
+            TopicAdmin admin,
+            ConsumerPositions positions,
             GroupProgress progress,
             Supplier<Map<TopicPartition, OffsetAndMetadata>> completedOffsets,
             RetryPolicy retries,
             ConnectorLog log) {
         this.consumer = consumer;
         this.destination = destination;
+        this.admin = admin;
+        this.positions = positions;
         this.progress = progress;
         this.completedOffsets = completedOffsets;
         this.retries = retries;
         this.log = log;
     }
 
-    void addPartitions(Collection<TopicPartition> partitions) {
-        Map<TopicPartition, OffsetAndMetadata> committed = consumer.committed(Set.copyOf(partitions));
-        partitions.forEach(partition -> progress.addPartition(partition, committed.get(partition)));
-        // A mark from before now does not contain those of the previous consumer.
+    /** Called after an assignment. A mark from before it does not contain those of the previous consumer. */
+    void restartMark() {
         pendingMark = null;
         nextCheckNanos = System.nanoTime();
     }
 
-    /** Starts or finishes a commit without waiting, and returns the partitions to read again, with their offsets. */
-    Map<TopicPartition, Long> commitInBackground() {
+    /** Starts or finishes a commit without waiting. Either method of committing can move positions back. */
+    void commitInBackground() {
         long nowNanos = System.nanoTime();
         if (pendingMark == null && nowNanos - nextCheckNanos >= 0) {
             nextCheckNanos = nowNanos + COMMIT_INTERVAL.toNanos();
@@ -70,15 +79,20 @@ final class OffsetCommitter {
                     || progress.isBehind(offsets)
                     || nowNanos - lastMarkNanos >= IDLE_MARK_INTERVAL.toNanos()) {
                 lastMarkNanos = nowNanos;
-                pendingMark = new PendingMark(offsets, destination.markHistory());
+                pendingMark = new PendingMark(
+                        offsets, destination.markHistory(), admin.readTopicIds(progress.getPartitions()));
             }
         }
         PendingMark mark = pendingMark;
-        if (mark == null || !mark.lineage().isDone()) {
-            return Map.of();
+        if (mark == null || !mark.lineage().isDone() || !mark.topicIds().isDone()) {
+            return;
         }
         pendingMark = null;
-        Map<TopicPartition, Long> rewindOffsets = applyMark(mark);
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(mark.offsets());
+        if (!checkTopicIds(mark.topicIds(), offsets)) {
+            return;
+        }
+        applyMark(mark.lineage(), offsets);
         Map<TopicPartition, OffsetAndMetadata> commit = progress.createCommit();
         if (!commit.isEmpty()) {
             consumer.commitAsync(commit, (_, exception) -> {
@@ -87,36 +101,49 @@ final class OffsetCommitter {
                 }
             });
         }
-        return rewindOffsets;
     }
 
-    /** Commits what is complete now, if the cluster answers in time. Returns the same as {@link #commitInBackground}. */
-    Map<TopicPartition, Long> commitNow() {
-        Map<TopicPartition, OffsetAndMetadata> offsets = completedOffsets.get();
-        Map<TopicPartition, Long> rewindOffsets = Map.of();
+    /** Commits what is complete now, if the cluster and the brokers answer in time. */
+    void commitNow() {
+        Map<TopicPartition, OffsetAndMetadata> offsets = new HashMap<>(completedOffsets.get());
         pendingMark = null;
+        if (!checkTopicIds(admin.readTopicIds(progress.getPartitions()), offsets)) {
+            return;
+        }
         if (progress.isBehind(offsets)) {
-            PendingMark mark = new PendingMark(offsets, destination.markHistory());
-            mark.lineage()
-                    .handle((_, _) -> true)
+            CompletableFuture<Lineage> lineage = destination.markHistory();
+            lineage.handle((_, _) -> true)
                     .completeOnTimeout(false, COMMIT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                     .join();
-            rewindOffsets = mark.lineage().isDone() ? applyMark(mark) : Map.of();
+            if (lineage.isDone()) {
+                applyMark(lineage, offsets);
+            }
         }
         try {
             consumer.commitSync(progress.createCommit(), COMMIT_TIMEOUT);
         } catch (CommitFailedException | RebalanceInProgressException | RetriableException exception) {
             logCommitFailure(exception);
         }
-        return rewindOffsets;
     }
 
-    private Map<TopicPartition, Long> applyMark(PendingMark mark) {
-        if (mark.lineage().isCompletedExceptionally()) {
-            retries.recordFailure(mark.lineage().exceptionNow());
-            return Map.of();
+    /** Removes the partitions of replaced topics from {@code offsets}. Returns false if the brokers did not answer. */
+    private boolean checkTopicIds(
+            CompletableFuture<Map<String, String>> topicIds, Map<TopicPartition, OffsetAndMetadata> offsets) {
+        try {
+            offsets.keySet().removeAll(positions.restartReplacedTopics(TopicAdmin.getResult(topicIds)));
+            return true;
+        } catch (RetriableException exception) {
+            logCommitFailure(exception);
+            return false;
         }
-        return progress.applyHistory(mark.lineage().resultNow(), mark.offsets());
+    }
+
+    private void applyMark(CompletableFuture<Lineage> lineage, Map<TopicPartition, OffsetAndMetadata> offsets) {
+        if (lineage.isCompletedExceptionally()) {
+            retries.recordFailure(lineage.exceptionNow());
+        } else {
+            positions.rewindAfterDataLoss(progress.applyHistory(lineage.resultNow(), offsets));
+        }
     }
 
     private void logCommitFailure(Exception exception) {

@@ -5,14 +5,12 @@ import com.nivaro.velocity.ingest.RetryPolicy;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -21,6 +19,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class RecordConverter {
     private static final int MAX_BATCH_COUNT = 4;
+    private static final int MAX_BATCH_RECORD_COUNT = 2_000;
     private static final int SOURCE_CHECK_RECORD_COUNT = 1_000;
 
     private final Destination destination;
@@ -29,6 +28,7 @@ final class RecordConverter {
     private final RetryPolicy retries;
     private final ConnectorLog log;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
+    private RecordBatch openBatch = new RecordBatch();
     private RecordMapping mapping;
 
     /** Since the mapping was created. */
@@ -36,7 +36,7 @@ final class RecordConverter {
 
     private boolean hasCheckedSources;
 
-    private record Batch(ConsumerRecords<byte[], byte[]> records, CompletableFuture<SchemaDescriptor> schema) {}
+    private record Batch(RecordBatch records, CompletableFuture<SchemaDescriptor> schema) {}
 
     RecordConverter(
             RecordMapping mapping,
@@ -55,33 +55,43 @@ final class RecordConverter {
 
     boolean isFull() {
         return batches.size() >= MAX_BATCH_COUNT
-                || getPendingCount() + pipeline.getPendingCount() >= AppendPipeline.MAX_PENDING_COUNT;
+                || getPendingCount() + pipeline.getPendingCount() >= AppendPipeline.MAX_PENDING_COUNT
+                || sumBatches(RecordBatch::getByteCount) + pipeline.getPendingBytes()
+                        >= AppendPipeline.MAX_PENDING_BYTES;
     }
 
     int getPendingCount() {
-        return batches.stream().mapToInt(batch -> batch.records().count()).sum();
+        return (int) sumBatches(RecordBatch::getRecordCount);
     }
 
-    /** A batch without records can still advance the offsets, past aborted records and transaction markers. */
-    void addBatch(ConsumerRecords<byte[], byte[]> records) {
-        if (!records.isEmpty() || !records.nextOffsets().isEmpty()) {
-            batches.add(new Batch(records, destination.refreshSchema()));
+    boolean canExtendBatch() {
+        return openBatch.getRecordCount() < MAX_BATCH_RECORD_COUNT && !isFull();
+    }
+
+    void addRecords(ConsumerRecords<byte[], byte[]> records) {
+        openBatch.addRecords(records);
+    }
+
+    /** Asks the cluster to confirm the schema for the records that have been added since the last call. */
+    void closeBatch() {
+        if (!openBatch.isEmpty()) {
+            batches.add(new Batch(openBatch, destination.refreshSchema()));
+            openBatch = new RecordBatch();
         }
     }
 
     /** Forgets the records and offsets of partitions that another consumer now owns, or that are read again. */
     void removePartitions(Collection<TopicPartition> partitions) {
-        offsets.removePartitions(partitions);
-        for (int count = batches.size(); count > 0; count--) {
-            Batch batch = batches.remove();
-            Map<TopicPartition, List<ConsumerRecord<byte[], byte[]>>> records = batch.records().partitions().stream()
-                    .filter(partition -> !partitions.contains(partition))
-                    .collect(Collectors.toMap(partition -> partition, batch.records()::records));
-            Map<TopicPartition, OffsetAndMetadata> nextOffsets =
-                    new HashMap<>(batch.records().nextOffsets());
-            nextOffsets.keySet().removeAll(partitions);
-            batches.add(new Batch(new ConsumerRecords<>(records, nextOffsets), batch.schema()));
+        removeOffsets(partitions);
+        if (!partitions.isEmpty()) {
+            streamBatches().forEach(batch -> batch.removeRecords(partitions));
         }
+    }
+
+    /** Keeps the records of {@code partitions}, but commits no offset for them. */
+    void removeOffsets(Collection<TopicPartition> partitions) {
+        offsets.removePartitions(partitions);
+        streamBatches().forEach(batch -> batch.getNextOffsets().keySet().removeAll(partitions));
     }
 
     /** Passes the confirmed batches to the pipeline, in order. Never blocks. */
@@ -96,11 +106,11 @@ final class RecordConverter {
             }
             Batch batch = batches.remove();
             followSchema(batch.schema().resultNow());
-            for (ConsumerRecord<byte[], byte[]> record : batch.records()) {
+            for (ConsumerRecord<byte[], byte[]> record : batch.records().getRecords()) {
                 pipeline.addInput(record, DeadLetterWriter.getByteCount(record), () -> mapping.createEvent(record));
             }
-            offsets.addBatch(batch.records().count(), batch.records().nextOffsets());
-            convertedCount += batch.records().count();
+            offsets.addBatch(batch.records().getRecordCount(), batch.records().getNextOffsets());
+            convertedCount += batch.records().getRecordCount();
             if (convertedCount >= SOURCE_CHECK_RECORD_COUNT) {
                 logUnseenSources();
             }
@@ -117,6 +127,18 @@ final class RecordConverter {
                         .formatted(convertedCount, sources));
             }
         }
+    }
+
+    private Stream<RecordBatch> streamBatches() {
+        return Stream.concat(batches.stream().map(Batch::records), Stream.of(openBatch));
+    }
+
+    private long sumBatches(ToLongFunction<RecordBatch> size) {
+        long sum = size.applyAsLong(openBatch);
+        for (Batch batch : batches) {
+            sum += size.applyAsLong(batch.records());
+        }
+        return sum;
     }
 
     private void followSchema(SchemaDescriptor schema) {

@@ -4,6 +4,9 @@ import com.nivaro.velocity.client.Lineage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -12,14 +15,19 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 /**
  * The offsets of one Kafka partition at which the connector can resume, stored in the metadata of its committed offset.
  * The cluster holds every record below a point's offset as long as its history contains the point's mark. The points
- * thin out with age, so that a restore repeats records in proportion to those that it lost.
+ * thin out with age, so that a restore repeats records in proportion to those that it lost. The topic id and the leader
+ * epoch tell whether the offsets still name the same records.
  */
 final class ResumePoints {
     /** The mark of the offset at which the group started, which every history contains. */
     static final String START_MARK = "start";
 
-    private static final String FORMAT = "velocity1";
-    private static final Pattern METADATA = Pattern.compile(FORMAT + "( [0-9]{1,18}:[\\w-]+)++");
+    private static final String FORMAT = "velocity2";
+
+    /** Release 0.2.0 wrote {@code velocity1}, without a topic id. */
+    private static final Pattern METADATA =
+            Pattern.compile("(?:velocity1|" + FORMAT + " (?<topicId>[\\w-]+))(?<points>(?: [0-9]{1,18}:[\\w-]+)++)");
+
     private static final int MAX_POINT_COUNT = 16;
 
     /** Half of the default of the brokers' {@code offset.metadata.max.bytes}. */
@@ -28,18 +36,40 @@ final class ResumePoints {
     /** By rising offset. */
     private final List<Point> points = new ArrayList<>();
 
+    private final String topicId;
+
+    /** Of the last record that was read. It also serves earlier points, which a truncation cannot reach before it. */
+    private Optional<Integer> leaderEpoch = Optional.empty();
+
     private record Point(long offset, String mark) {}
 
-    /** Returns no point for metadata that something else has written. */
-    static ResumePoints parse(String metadata) {
-        ResumePoints result = new ResumePoints();
-        if (METADATA.matcher(metadata).matches()) {
-            for (String point : metadata.substring(FORMAT.length() + 1).split(" ", -1)) {
-                String[] parts = point.split(":", 2);
-                result.points.add(new Point(Long.parseLong(parts[0]), parts[1]));
-            }
-        }
+    ResumePoints(String topicId) {
+        this.topicId = topicId;
+    }
+
+    static ResumePoints createStart(String topicId, long offset) {
+        ResumePoints result = new ResumePoints(topicId);
+        result.addPoint(new OffsetAndMetadata(offset), START_MARK);
         return result;
+    }
+
+    /** Returns no point for an offset that something else has committed. */
+    static ResumePoints parse(OffsetAndMetadata committed, String defaultTopicId) {
+        Matcher metadata = METADATA.matcher(committed.metadata());
+        if (!metadata.matches()) {
+            return new ResumePoints(defaultTopicId);
+        }
+        ResumePoints result = new ResumePoints(Objects.requireNonNullElse(metadata.group("topicId"), defaultTopicId));
+        for (String point : metadata.group("points").substring(1).split(" ", -1)) {
+            String[] parts = point.split(":", 2);
+            result.points.add(new Point(Long.parseLong(parts[0]), parts[1]));
+        }
+        result.leaderEpoch = committed.leaderEpoch();
+        return result.getOffset() == committed.offset() ? result : new ResumePoints(defaultTopicId);
+    }
+
+    String getTopicId() {
+        return topicId;
     }
 
     boolean isEmpty() {
@@ -51,9 +81,10 @@ final class ResumePoints {
     }
 
     /** Does nothing unless {@code offset} is above the last one, whose older mark survives more restores. */
-    void addPoint(long offset, String mark) {
-        if (points.isEmpty() || offset > getOffset()) {
-            points.add(new Point(offset, mark));
+    void addPoint(OffsetAndMetadata offset, String mark) {
+        if (points.isEmpty() || offset.offset() > getOffset()) {
+            points.add(new Point(offset.offset(), mark));
+            leaderEpoch = offset.leaderEpoch();
         }
         while (points.size() > MAX_POINT_COUNT
                 || (points.size() > 2 && formatMetadata().length() > MAX_METADATA_LENGTH)) {
@@ -64,13 +95,25 @@ final class ResumePoints {
         }
     }
 
+    /** Replaces the points above {@code end} with one at it, because their offsets now name other records. */
+    void truncatePoints(OffsetAndMetadata end) {
+        points.stream()
+                .filter(point -> point.offset() > end.offset())
+                .findFirst()
+                .ifPresent(firstRemoved -> {
+                    points.removeIf(point -> point.offset() > end.offset());
+                    addPoint(end, firstRemoved.mark());
+                    leaderEpoch = end.leaderEpoch();
+                });
+    }
+
     /** Removes the points whose records {@code lineage} may lack, and returns whether there was one. */
     boolean removeLostPoints(Lineage lineage) {
         return points.removeIf(point -> !point.mark().equals(START_MARK) && !lineage.contains(point.mark()));
     }
 
     OffsetAndMetadata createCommit() {
-        return new OffsetAndMetadata(getOffset(), formatMetadata());
+        return new OffsetAndMetadata(getOffset(), leaderEpoch, formatMetadata());
     }
 
     /** The gap that a removal leaves, relative to its distance from the newest point. */
@@ -82,6 +125,6 @@ final class ResumePoints {
     private String formatMetadata() {
         return points.stream()
                 .map(point -> " " + point.offset() + ":" + point.mark())
-                .collect(Collectors.joining("", FORMAT, ""));
+                .collect(Collectors.joining("", FORMAT + " " + topicId, ""));
     }
 }

@@ -15,12 +15,15 @@ import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
@@ -28,6 +31,8 @@ import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -38,10 +43,15 @@ final class ConsumerLoopTest {
     private static final TopicPartition PARTITION = new TopicPartition("charges", 0);
     private static final AppendResult APPLIED = new AppendResult(null, 0, null, null, Map.of(), List.of(), null, null);
     private static final String VALID = "{\"id\": 1, \"card\": 2}";
+    private static final int LEADER_EPOCH = 4;
     private static final EventFormat FORMAT = RecordMappingTest.createFormat();
 
     private final Map<TopicPartition, Long> committedOffsets = new HashMap<>();
     private final Map<TopicPartition, OffsetAndMetadata> commits = new HashMap<>();
+    private final List<OffsetAndMetadata> seeks = new ArrayList<>();
+    private int failedLookupCount;
+    private String topicId = "first";
+    private long highWatermark;
     private final FakeHistory history = new FakeHistory();
     private final MockConsumer<byte[], byte[]> consumer = new MockConsumer<>("earliest") {
         @Override
@@ -52,7 +62,17 @@ final class ConsumerLoopTest {
         }
 
         @Override
+        public synchronized void seek(TopicPartition partition, OffsetAndMetadata offset) {
+            seeks.add(offset);
+            super.seek(partition, offset);
+        }
+
+        @Override
         public synchronized Map<TopicPartition, OffsetAndMetadata> committed(Set<TopicPartition> partitions) {
+            if (failedLookupCount > 0) {
+                failedLookupCount--;
+                throw new TimeoutException("no coordinator");
+            }
             return commits;
         }
     };
@@ -64,6 +84,18 @@ final class ConsumerLoopTest {
     private final List<String> logLines = new ArrayList<>();
     private final ConsumerLoop loop = new ConsumerLoop(
             consumer,
+            new TopicAdmin() {
+                @Override
+                public CompletableFuture<Map<String, String>> readTopicIds(Collection<TopicPartition> partitions) {
+                    return CompletableFuture.completedFuture(Map.of(PARTITION.topic(), topicId));
+                }
+
+                @Override
+                public CompletableFuture<Map<TopicPartition, Long>> readHighWatermarks(
+                        Collection<TopicPartition> partitions) {
+                    return CompletableFuture.completedFuture(Map.of(PARTITION, highWatermark));
+                }
+            },
             new DeadLetterWriter(producer, "dead"),
             new RecordMapping(FORMAT, Map.of()),
             new Destination() {
@@ -117,7 +149,7 @@ final class ConsumerLoopTest {
         });
         assertThatThrownBy(loop::drainAndCommit).hasMessageContaining("dead-letter topic dead");
         assertThatThrownBy(loop::drainAndCommit).hasMessageContaining("no broker");
-        assertThat(committedOffsets).isEmpty();
+        assertThat(committedOffsets).isEqualTo(Map.of(PARTITION, 0L));
     }
 
     @Test
@@ -132,9 +164,9 @@ final class ConsumerLoopTest {
 
     @Test
     void pausesWhileThePipelineIsFullAndThenResumes() {
-        while (consumer.paused().isEmpty()) {
+        do {
             pollRecord(VALID);
-        }
+        } while (consumer.paused().isEmpty());
         assertThat(appends).hasSize(AppendPipeline.MAX_PENDING_COUNT);
         appends.forEach(append -> append.complete(APPLIED));
         loop.pollRecords();
@@ -142,13 +174,130 @@ final class ConsumerLoopTest {
     }
 
     @Test
-    void reportsDeletedRecordsAndContinuesAtTheEarliestOffset() {
+    void finishesThePolledRecordsAndThenStopsAtDeletedOnes() {
         pollRecord(VALID);
         consumer.updateBeginningOffsets(Map.of(PARTITION, 5L));
         consumer.setPollException(new OffsetOutOfRangeException(Map.of(PARTITION, 1L)));
         loop.pollRecords();
-        assertThat(logLines.getLast()).contains("{charges-0=1}", "records may be lost");
-        assertThat(consumer.position(PARTITION)).isEqualTo(5);
+        loop.pollRecords();
+        appends.getFirst().complete(APPLIED);
+        assertThatThrownBy(loop::pollRecords).hasMessageContainingAll("offsets 1 to 4 of charges-0", "--to-earliest");
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void commitsTheDivergentOffsetAfterATruncation() {
+        commitRecord();
+        List.of(VALID, VALID, VALID).forEach(this::pollRecord);
+        appends.forEach(append -> append.complete(APPLIED));
+        loop.drainAndCommit();
+        pollRecord(VALID);
+        OffsetAndMetadata divergent = new OffsetAndMetadata(2, Optional.of(LEADER_EPOCH - 1), "");
+        consumer.setPollException(
+                new LogTruncationException("truncated", Map.of(PARTITION, 5L), Map.of(PARTITION, divergent)));
+        loop.pollRecords();
+        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
+        assertThat(commits.get(PARTITION).leaderEpoch()).isEqualTo(divergent.leaderEpoch());
+        appends.getLast().complete(APPLIED);
+        loop.drainAndCommit();
+        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
+        nextOffset = 2;
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 3L);
+    }
+
+    @Test
+    void commitsTheEarliestOffsetWhenThePositionIsBeyondTheEnd() {
+        commitRecord();
+        commitRecord();
+        consumer.setPollException(new OffsetOutOfRangeException(Map.of(PARTITION, 2L)));
+        loop.pollRecords();
+        loop.drainAndCommit();
+        assertThat(consumer.position(PARTITION)).isZero();
+        assertThat(committedOffsets).containsEntry(PARTITION, 0L);
+    }
+
+    @Test
+    void resumesWithTheLeaderEpochThatRevealsATruncation() {
+        commitRecord();
+        assertThat(commits.get(PARTITION).leaderEpoch()).contains(LEADER_EPOCH);
+        reassignPartition();
+        assertThat(seeks.getLast().leaderEpoch()).contains(LEADER_EPOCH);
+    }
+
+    @Test
+    void readsAReplacedTopicFromItsStartAlthoughThePositionIsInRange() {
+        commitRecord();
+        topicId = "second";
+        commitRecord();
+        assertThat(consumer.position(PARTITION)).isZero();
+        assertThat(committedOffsets).containsEntry(PARTITION, 0L);
+    }
+
+    @Test
+    void ignoresAnOffsetThatWasCommittedForAnEarlierTopicOfTheSameName() {
+        commitRecord();
+        consumer.rebalance(List.of());
+        topicId = "second";
+        reassignPartition();
+        assertThat(consumer.position(PARTITION)).isZero();
+        assertThat(committedOffsets).containsEntry(PARTITION, 0L);
+    }
+
+    @Test
+    void commitsTheStartOfAnIdlePartition() {
+        consumer.updateBeginningOffsets(Map.of(PARTITION, 7L));
+        loop.pollRecords();
+        assertThat(committedOffsets).containsEntry(PARTITION, 7L);
+        assertThat(logLines.getLast()).contains("no offset for charges-0", "starts at 7");
+    }
+
+    @Test
+    void keepsAPartitionPausedWhileItsOffsetIsUnknown() {
+        failedLookupCount = 1;
+        reassignPartition();
+        assertThat(consumer.paused()).containsExactly(PARTITION);
+        assertThat(loop.isAtEnd()).isFalse();
+        while (!consumer.paused().isEmpty()) {
+            loop.pollRecords();
+        }
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    @Test
+    void keepsTheMarksOfAnOffsetWithoutATopicId() {
+        String mark = history.markHistory().getMark();
+        history.forkHistory(0);
+        assertThat(checkOffset(new OffsetAndMetadata(7, "velocity1 3:start 7:" + mark), false)
+                        .offset())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void isNotAtTheEndBeforeAnOpenTransaction() {
+        commitRecord();
+        consumer.updateEndOffsets(Map.of(PARTITION, 1L));
+        highWatermark = 2;
+        assertThat(loop.isAtEnd()).isFalse();
+        commitRecord();
+        consumer.updateEndOffsets(Map.of(PARTITION, 2L));
+        assertThat(loop.isAtEnd()).isTrue();
+    }
+
+    @Test
+    void countsTheBytesOfRecordsThatWaitForTheSchema() {
+        schema = new CompletableFuture<>();
+        byte[] value = new byte[1 << 20];
+        consumer.setMaxPollRecords(ConnectorOptions.MAX_POLL_RECORD_COUNT);
+        for (int index = 0; index < 200; index++) {
+            consumer.addRecord(createRecord(value));
+        }
+        for (int pollCount = 0; pollCount < 5; pollCount++) {
+            loop.pollRecords();
+        }
+        assertThat(consumer.paused()).containsExactly(PARTITION);
+        assertThat(loop.getStatus().pendingCount()).isBetween(64, 64 + ConnectorOptions.MAX_POLL_RECORD_COUNT);
     }
 
     @Test
@@ -181,7 +330,7 @@ final class ConsumerLoopTest {
                         "decision must be authorize: it is the required_decision of stream s"));
         assertThatThrownBy(loop::drainAndCommit).hasMessageContaining("--decision");
         assertThat(producer.history()).isEmpty();
-        assertThat(committedOffsets).isEmpty();
+        assertThat(committedOffsets).isEqualTo(Map.of(PARTITION, 0L));
     }
 
     @Test
@@ -224,11 +373,10 @@ final class ConsumerLoopTest {
     @ParameterizedTest
     @ValueSource(longs = {3, 100, 5_000, 19_999})
     void repeatsRecordsInProportionToThoseThatWereLost(long lostCount) {
-        ResumePoints points = new ResumePoints();
-        points.addPoint(0, ResumePoints.START_MARK);
+        ResumePoints points = ResumePoints.createStart(topicId, 0);
         while (history.getOffset() < 20_000) {
             String mark = history.markHistory().getMark();
-            points.addPoint(history.getOffset(), mark);
+            points.addPoint(new OffsetAndMetadata(history.getOffset()), mark);
         }
         history.forkHistory(20_000 - lostCount);
         assertThat(checkOffset(points.createCommit(), false).offset())
@@ -246,9 +394,51 @@ final class ConsumerLoopTest {
                 .hasMessageContaining("--map id=offset");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"latest", "by_duration:PT1H"})
+    void refusesAResetPolicyThatSkipsRecords(String policy) {
+        assertThatThrownBy(() -> createOptions(Map.of("auto.offset.reset", policy)))
+                .hasMessageContaining("would skip records");
+    }
+
+    @Test
+    void overridesTheResetPolicyAndThePollSize() {
+        assertThat(createOptions(Map.of("auto.offset.reset", "earliest", "max.poll.records", "2000"))
+                        .createConsumerConfig())
+                .containsEntry("auto.offset.reset", "none")
+                .containsEntry("max.poll.records", ConnectorOptions.MAX_POLL_RECORD_COUNT);
+    }
+
+    private static ConnectorOptions createOptions(Map<String, String> settings) {
+        Map<String, String> properties = new HashMap<>(settings);
+        properties.put("bootstrap.servers", "broker:9092");
+        return new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false, false);
+    }
+
+    private void reassignPartition() {
+        consumer.rebalance(List.of());
+        consumer.rebalance(List.of(PARTITION));
+        loop.pollRecords();
+    }
+
+    private ConsumerRecord<byte[], byte[]> createRecord(byte[] value) {
+        return new ConsumerRecord<>(
+                PARTITION.topic(),
+                0,
+                nextOffset++,
+                ConsumerRecord.NO_TIMESTAMP,
+                TimestampType.NO_TIMESTAMP_TYPE,
+                0,
+                value.length,
+                null,
+                value,
+                new RecordHeaders(),
+                Optional.of(LEADER_EPOCH));
+    }
+
     private OffsetAndMetadata checkOffset(OffsetAndMetadata committed, boolean trustsOffsets) {
         GroupProgress progress = new GroupProgress(trustsOffsets);
-        progress.addPartition(PARTITION, committed);
+        progress.addPartition(PARTITION, committed, topicId);
         progress.applyHistory(history.markHistory(), Map.of());
         return progress.createCommit().get(PARTITION);
     }
@@ -260,7 +450,7 @@ final class ConsumerLoopTest {
     }
 
     private void pollRecord(String value) {
-        consumer.addRecord(new ConsumerRecord<>(PARTITION.topic(), 0, nextOffset++, null, value.getBytes(UTF_8)));
+        consumer.addRecord(createRecord(value.getBytes(UTF_8)));
         loop.pollRecords();
     }
 }

@@ -24,8 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class AppendPipeline<T> {
     public static final int MAX_PENDING_COUNT = 16_384;
+    public static final long MAX_PENDING_BYTES = 64L << 20;
 
-    private static final long MAX_PENDING_BYTES = 64L << 20;
     private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
     /** How the client and the nodes refuse the decision that every input shares, or its parameters, which none has. */
@@ -114,6 +114,10 @@ public final class AppendPipeline<T> {
 
     public int getPendingCount() {
         return window.size();
+    }
+
+    public long getPendingBytes() {
+        return pendingBytes;
     }
 
     public long getRetryCount() {

@@ -1,0 +1,188 @@
+package com.nivaro.velocity.kafka;
+
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.RetriableException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes every seek of the consumer, and moves the tracked offsets with it, so that none stays above the position. No
+ * seek moves past a record: the consumer resets no position itself, and deleted records are a gap.
+ */
+final class ConsumerPositions {
+    private static final Duration LOOKUP_TIMEOUT = Duration.ofMillis(TopicAdmin.TIMEOUT_MILLIS);
+    private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+
+    private final Consumer<byte[], byte[]> consumer;
+    private final TopicAdmin admin;
+    private final GroupProgress progress;
+    private final RecordConverter converter;
+    private final ConnectorLog log;
+
+    /** Assigned, and paused until their start offsets are known. */
+    private final Set<TopicPartition> uninitializedPartitions = new HashSet<>();
+
+    private long nextLookupNanos = System.nanoTime();
+    private long seekCount;
+    private @Nullable String gapDescription;
+
+    ConsumerPositions(
+            Consumer<byte[], byte[]> consumer,
+            TopicAdmin admin,
+            GroupProgress progress,
+            RecordConverter converter,
+            ConnectorLog log) {
+        this.consumer = consumer;
+        this.admin = admin;
+        this.progress = progress;
+        this.converter = converter;
+        this.log = log;
+    }
+
+    void addPartitions(Collection<TopicPartition> partitions) {
+        uninitializedPartitions.addAll(partitions);
+        consumer.pause(partitions);
+        nextLookupNanos = System.nanoTime();
+    }
+
+    void removePartitions(Collection<TopicPartition> partitions) {
+        uninitializedPartitions.removeAll(partitions);
+        converter.removePartitions(partitions);
+        progress.removePartitions(partitions);
+    }
+
+    boolean isInitialized(TopicPartition partition) {
+        return !uninitializedPartitions.contains(partition);
+    }
+
+    long getSeekCount() {
+        return seekCount;
+    }
+
+    /** Returns the cause and the remedy once Kafka has deleted records that were not read. */
+    @Nullable
+    String findGap() {
+        return gapDescription;
+    }
+
+    /** Seeks to the start offsets of newly assigned partitions, and returns whether there was one. */
+    boolean initializePartitions() {
+        if (uninitializedPartitions.isEmpty() || System.nanoTime() - nextLookupNanos < 0) {
+            return false;
+        }
+        Set<TopicPartition> partitions = Set.copyOf(uninitializedPartitions);
+        Map<String, String> topicIds;
+        Map<TopicPartition, OffsetAndMetadata> committed;
+        Map<TopicPartition, Long> earliestOffsets;
+        try {
+            // The ids come first, so that a topic that is replaced afterwards fails the check before a commit.
+            topicIds = TopicAdmin.getResult(admin.readTopicIds(partitions));
+            committed = consumer.committed(partitions, LOOKUP_TIMEOUT);
+            earliestOffsets = consumer.beginningOffsets(
+                    partitions.stream()
+                            .filter(partition -> committed.get(partition) == null)
+                            .toList(),
+                    LOOKUP_TIMEOUT);
+        } catch (RetriableException failure) {
+            log.writeLine("retrying the lookup of the offsets of %s: %s".formatted(partitions, failure.getMessage()));
+            nextLookupNanos = System.nanoTime() + RETRY_INTERVAL.toNanos();
+            return false;
+        }
+        for (TopicPartition partition : partitions) {
+            String topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
+            OffsetAndMetadata start = committed.get(partition);
+            if (start == null) {
+                start = createStart(partition, topicId, Objects.requireNonNull(earliestOffsets.get(partition)));
+            }
+            progress.addPartition(partition, start, topicId);
+            seekPartition(partition, start);
+        }
+        uninitializedPartitions.clear();
+        restartReplacedTopics(topicIds);
+        return true;
+    }
+
+    /** Returns whether a position has moved back. If the brokers do not answer, a later poll fails again. */
+    boolean handleOffsetOutOfRange(OffsetOutOfRangeException failure) {
+        Map<TopicPartition, Long> positions = new HashMap<>(failure.offsetOutOfRangePartitions());
+        positions.keySet().removeAll(uninitializedPartitions);
+        Map<TopicPartition, Long> earliestOffsets;
+        try {
+            earliestOffsets = consumer.beginningOffsets(positions.keySet(), LOOKUP_TIMEOUT);
+        } catch (RetriableException _) {
+            return false;
+        }
+        Map<TopicPartition, OffsetAndMetadata> divergentOffsets =
+                failure instanceof LogTruncationException truncation ? truncation.divergentOffsets() : Map.of();
+        Map<TopicPartition, OffsetAndMetadata> rewindOffsets = new HashMap<>();
+        positions.forEach((partition, position) -> {
+            long earliestOffset = Objects.requireNonNull(earliestOffsets.get(partition));
+            if (position < earliestOffset) {
+                gapDescription = describeGap(partition, position, earliestOffset);
+            } else {
+                rewindOffsets.put(
+                        partition, divergentOffsets.getOrDefault(partition, new OffsetAndMetadata(earliestOffset)));
+            }
+        });
+        rewindOffsets.forEach(progress::truncatePartition);
+        // Records that have been polled still take effect, although Kafka has lost them.
+        converter.removeOffsets(rewindOffsets.keySet());
+        seekPartitions("Kafka has truncated or replaced partitions", rewindOffsets);
+        return !rewindOffsets.isEmpty();
+    }
+
+    /** Reads each topic whose id has changed from its first offset, and returns its partitions. */
+    Set<TopicPartition> restartReplacedTopics(Map<String, String> topicIds) {
+        Map<TopicPartition, OffsetAndMetadata> rewindOffsets = progress.restartReplacedTopics(topicIds);
+        converter.removeOffsets(rewindOffsets.keySet());
+        seekPartitions("a topic was deleted and created again", rewindOffsets);
+        return rewindOffsets.keySet();
+    }
+
+    /** {@code rewindOffsets} is the result of {@link GroupProgress#applyHistory}. */
+    void rewindAfterDataLoss(Map<TopicPartition, OffsetAndMetadata> rewindOffsets) {
+        converter.removePartitions(rewindOffsets.keySet());
+        seekPartitions(
+                "the cluster was restored from a backup, has accepted data loss or is another cluster", rewindOffsets);
+    }
+
+    private void seekPartitions(String cause, Map<TopicPartition, OffsetAndMetadata> rewindOffsets) {
+        if (!rewindOffsets.isEmpty()) {
+            Map<TopicPartition, Long> offsets = new HashMap<>();
+            rewindOffsets.forEach((partition, offset) -> offsets.put(partition, offset.offset()));
+            log.writeLine("%s; reading again from the offsets %s".formatted(cause, offsets));
+            rewindOffsets.forEach(this::seekPartition);
+        }
+    }
+
+    /** The leader epoch in {@code offset} makes the consumer check that the partition has not been truncated below it. */
+    private void seekPartition(TopicPartition partition, OffsetAndMetadata offset) {
+        consumer.seek(partition, offset);
+        seekCount++;
+    }
+
+    private OffsetAndMetadata createStart(TopicPartition partition, String topicId, long earliestOffset) {
+        if (earliestOffset > 0) {
+            log.writeLine(
+                    "the group has no offset for %s, and starts at %s because Kafka has deleted the earlier records; if the group is not new, its offsets have expired (offsets.retention.minutes), and records may be lost"
+                            .formatted(partition, earliestOffset));
+        }
+        return ResumePoints.createStart(topicId, earliestOffset).createCommit();
+    }
+
+    private static String describeGap(TopicPartition partition, long position, long earliestOffset) {
+        return ("Kafka has deleted the offsets %s to %s of %s, which the cluster may lack; import those events from their source, or accept their loss,"
+                        + " then stop the group's connectors, run kafka-consumer-groups.sh --topic %s:%s --reset-offsets --to-earliest --execute, and start them again")
+                .formatted(position, earliestOffset - 1, partition, partition.topic(), partition.partition());
+    }
+}
