@@ -176,6 +176,27 @@ final class ImportCommandTest {
                 .contains("--verbatim");
     }
 
+    @Test
+    void appliesTheValueRulesToEachPartOfACompositeKey() throws IOException {
+        Path cluster = directory.resolve("cluster");
+        String schema = Files.readString(EXAMPLES.resolve("payments.yaml")) + """
+                  pairs:
+                    fields: {card: string, merchant: string}
+                    primary_key: card
+                    composite_keys: {pair: [card, merchant]}
+                    aggregates:
+                      pair: {count: {function: count, window: 1h}}
+                """;
+        runCommand("schema apply " + Files.writeString(directory.resolve("pairs.yaml"), schema), cluster)
+                .getOutput();
+        runCommand("append pairs --id 1 card=4000 merchant=m1 --include pair", cluster)
+                .getOutput();
+        assertThat(runCommand("get pairs pair 4000,\tm1", cluster).getError()).contains("--trim");
+        assertThat(runCommand("get pairs pair 4000.0,m1", cluster).getError()).contains("floating-point");
+        assertThat(runCommand("get pairs pair 4000,\tm1 --trim --json", cluster).getOutput())
+                .contains("\"count\":1");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"LC_ALL=C", "-u LC_ALL -u LC_CTYPE -u LANG", "LC_ALL=xx_XX.UTF-8"})
     void launcherKeepsArgumentsAndOutputUnderAnAsciiLocale(String environment, @TempDir Path home) throws IOException {

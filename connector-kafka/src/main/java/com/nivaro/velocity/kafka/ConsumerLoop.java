@@ -58,6 +58,9 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         this.log = log;
         rejections = new RejectionLog(log);
         pipeline = new AppendPipeline<>(destination::appendEvent, this::rejectRecord, log::writeLine);
+        if (!mapping.canReadTime()) {
+            pipeline.setMissingTimeRemedy("replace --map time=none with a source of the time");
+        }
         this.progress = progress;
         retries = new RetryPolicy(log::writeLine);
         converter = new RecordConverter(mapping, destination, pipeline, offsets, retries, log);

@@ -62,6 +62,10 @@ public final class RecordMapping {
         return format.getStreamName();
     }
 
+    boolean canReadTime() {
+        return !timeSource.path().equals(NO_SOURCE);
+    }
+
     String describeSchema() {
         return format.describeSchema();
     }
@@ -93,9 +97,7 @@ public final class RecordMapping {
         }
         timeSource.requireTime(row[TIME_COLUMN]);
         @Nullable Object[] values = format.parseRow(row, false);
-        if (values[TIME_COLUMN] == null
-                && record.timestamp() >= 0
-                && !timeSource.path().equals(NO_SOURCE)) {
+        if (values[TIME_COLUMN] == null && record.timestamp() >= 0 && canReadTime()) {
             values[TIME_COLUMN] = record.timestamp();
         }
         return format.createEvent(values);

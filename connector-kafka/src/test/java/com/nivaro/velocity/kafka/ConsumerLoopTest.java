@@ -97,7 +97,7 @@ final class ConsumerLoopTest {
                 }
             },
             new DeadLetterWriter(producer, "dead"),
-            new RecordMapping(FORMAT, Map.of()),
+            new RecordMapping(FORMAT, Map.of("time", "none")),
             new Destination() {
                 @Override
                 public CompletableFuture<AppendResult> appendEvent(Event event) {
@@ -329,6 +329,17 @@ final class ConsumerLoopTest {
                         ErrorCode.INVALID_INPUT,
                         "decision must be authorize: it is the required_decision of stream s"));
         assertThatThrownBy(loop::drainAndCommit).hasMessageContaining("--decision");
+        assertThat(producer.history()).isEmpty();
+        assertThat(committedOffsets).isEqualTo(Map.of(PARTITION, 0L));
+    }
+
+    @Test
+    void stopsWithoutDeadLetterOrCommitWhenTheStreamRequiresATimeThatNoRecordHas() {
+        pollRecord(VALID);
+        appends.getFirst()
+                .completeExceptionally(new VelocityException(
+                        ErrorCode.INVALID_INPUT, "time is required, because stream s has a retention"));
+        assertThatThrownBy(loop::pollRecords).hasMessageContaining("--map time=none");
         assertThat(producer.history()).isEmpty();
         assertThat(committedOffsets).isEqualTo(Map.of(PARTITION, 0L));
     }

@@ -32,6 +32,8 @@ public final class AppendPipeline<T> {
     private static final Pattern DECISION_MISMATCH =
             Pattern.compile("decision must be |decision \\S+ does not have target|parameter \\S+ is required");
 
+    private static final String MISSING_TIME_PREFIX = "time is required";
+
     private final Function<Event, CompletableFuture<AppendResult>> appender;
     private final BiConsumer<T, VelocityException> rejectionHandler;
     private final RetryPolicy retries;
@@ -42,6 +44,7 @@ public final class AppendPipeline<T> {
     private long declinedCount;
     private long rejectedCount;
     private long retryCount;
+    private @Nullable String missingTimeRemedy;
 
     private static final class PendingAppend<T> {
         final T source;
@@ -65,6 +68,11 @@ public final class AppendPipeline<T> {
         this.appender = appender;
         this.rejectionHandler = rejectionHandler;
         retries = new RetryPolicy(log);
+    }
+
+    /** Declares that no input can have a time, so that a stream that requires one is a failure and not a rejection. */
+    public void setMissingTimeRemedy(String remedy) {
+        missingTimeRemedy = remedy;
     }
 
     /** Returns whether the caller must stop reading input. It may still add the batch that it has read. */
@@ -143,14 +151,12 @@ public final class AppendPipeline<T> {
         if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && code != ErrorCode.IDENTITY_CONFLICT) {
             throw failure;
         }
-        if (code == ErrorCode.INVALID_INPUT
-                && DECISION_MISMATCH
-                        .matcher(String.valueOf(failure.getMessage()))
-                        .lookingAt()) {
+        String remedy = code == ErrorCode.INVALID_INPUT ? findCommonRemedy(String.valueOf(failure.getMessage())) : null;
+        if (remedy != null) {
             throw new VelocityException(
                     code,
-                    failure.getMessage()
-                            + "; this concerns every event, so correct --decision or the schema, and run the command again");
+                    "%s; this concerns every event, so %s, and run the command again"
+                            .formatted(failure.getMessage(), remedy));
         }
         // Only a conflict proves that an earlier attempt was not applied (docs/guarantees.md).
         rejectionHandler.accept(
@@ -160,6 +166,14 @@ public final class AppendPipeline<T> {
                                 code, failure.getMessage() + "; an earlier attempt may have been applied")
                         : failure);
         rejectedCount++;
+    }
+
+    /** Returns null unless the refusal with {@code message} concerns every input. */
+    private @Nullable String findCommonRemedy(String message) {
+        if (DECISION_MISMATCH.matcher(message).lookingAt()) {
+            return "correct --decision or the schema";
+        }
+        return message.startsWith(MISSING_TIME_PREFIX) ? missingTimeRemedy : null;
     }
 
     private void retryFailedAppends(VelocityException firstFailure) {

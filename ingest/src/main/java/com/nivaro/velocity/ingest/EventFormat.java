@@ -65,9 +65,11 @@ public final class EventFormat {
         return schema.streams().get(streamNames.indexOf(streamName));
     }
 
+    /** A key that was added on existing fields does not count, because it refuses no event. */
     public static boolean isKeyField(SchemaDescriptor.Stream stream, Field field) {
         return stream.keys().stream()
-                .anyMatch(key -> key.fieldIds().contains(stream.fields().indexOf(field)));
+                .anyMatch(key -> key.limitsValues()
+                        && key.fieldIds().contains(stream.fields().indexOf(field)));
     }
 
     /** Returns the error that rejects one row or record. */
@@ -128,18 +130,22 @@ public final class EventFormat {
         @Nullable Object[] values = new Object[row.length];
         for (int column = 0; column < row.length; column++) {
             String text = row[column];
-            if (text == null) {
-                continue;
-            }
-            values[column] = column == TIME_COLUMN
-                    ? valueFormat.times().parseEventTime(text)
-                    : valueFormat.parseValue(columns[column], text, isKey[column], isCsv);
-            if (values[column] == null && columns[column].required()) {
-                throw createInputError(
-                        columns[column].name() + " is required, but is empty or one of the --null-values");
+            if (text != null) {
+                values[column] = parseColumn(column, text, isCsv);
             }
         }
         return values;
+    }
+
+    /** Returns one element of the result of {@link #parseRow}. */
+    public @Nullable Object parseColumn(int column, String text, boolean isCsv) {
+        Object value = column == TIME_COLUMN
+                ? (Object) valueFormat.times().parseEventTime(text)
+                : valueFormat.parseValue(columns[column], text, isKey[column], isCsv);
+        if (value == null && columns[column].required()) {
+            throw createInputError(columns[column].name() + " is required, but is empty or one of the --null-values");
+        }
+        return value;
     }
 
     public Event createEvent(@Nullable Object[] values) {
@@ -165,8 +171,8 @@ public final class EventFormat {
     }
 
     /**
-     * Throws {@link IllegalArgumentException} if most values of an {@code int} column have decimals. The others are then
-     * in major units too, and would be stored as minor units.
+     * Throws {@link IllegalArgumentException} if more than a stray value of an {@code int} column has decimals. The
+     * others are then in major units too, and would be stored as minor units.
      */
     public void requireMinorUnits(List<@Nullable String[]> sampleRows) {
         for (int column = FIRST_FIELD_COLUMN; column < columns.length; column++) {
@@ -180,8 +186,9 @@ public final class EventFormat {
                     decimalCount += valueFormat.integers().lacksDecimalsOption(name, text) ? 1 : 0;
                 }
             }
-            if (2 * decimalCount > valueCount) {
-                throw new IllegalArgumentException("in most rows, " + IntegerFormat.describeDecimalsOption(name));
+            if (2 * decimalCount > valueCount || (decimalCount > 1 && 50 * decimalCount >= valueCount)) {
+                throw new IllegalArgumentException("in %s of the first %s values, %s"
+                        .formatted(decimalCount, valueCount, IntegerFormat.describeDecimalsOption(name)));
             }
         }
     }

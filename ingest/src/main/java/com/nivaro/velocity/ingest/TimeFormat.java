@@ -70,8 +70,7 @@ public record TimeFormat(
         for (TimePattern pattern : patterns) {
             TimePattern.ParsedTime parsed = pattern.parseTime(text);
             if (parsed != null) {
-                long candidate =
-                        convertLocalTime(label, parsed.localTime(), parsed.zone() == null ? zone : parsed.zone());
+                long candidate = convertLocalTime(label, parsed.localTime(), findZone(label, text, parsed));
                 if (millis != null && millis != candidate) {
                     throw createInputError(label + " has different meanings under two values of --time-format");
                 }
@@ -89,6 +88,22 @@ public record TimeFormat(
         } catch (DateTimeException _) {
             throw createFormatError(label);
         }
+    }
+
+    private @Nullable ZoneId findZone(String label, String text, TimePattern.ParsedTime parsed) {
+        ZoneId parsedZone = parsed.zone();
+        ZoneNames names = parsed.zoneNames();
+        if (parsedZone == null || names == null) {
+            return parsedZone == null ? zone : parsedZone;
+        }
+        ZoneId namedZone = names.resolveZone(text, parsed.localTime(), parsedZone, zone);
+        if (namedZone == null) {
+            throw createInputError(
+                    label
+                            + " has a zone name that several regions share, or that is not in use at that time;"
+                            + " set --time-zone to the region that writes it, such as Europe/London for BST, or write the UTC offset");
+        }
+        return namedZone;
     }
 
     private long parseEpochTime(String label, String text) {

@@ -18,9 +18,13 @@ import org.jspecify.annotations.Nullable;
 /** A value of {@code --time-format}: a pattern of {@link DateTimeFormatter}, with English names. */
 public final class TimePattern {
     private final DateTimeFormatter formatter;
+    private final @Nullable ZoneNames zoneNames;
 
-    /** {@code zone} is null if the text has neither an offset nor a zone. */
-    record ParsedTime(LocalDateTime localTime, @Nullable ZoneId zone) {}
+    /** {@code zone} is null if the text has neither an offset nor a zone, and is only a guess if there are {@code zoneNames}. */
+    record ParsedTime(
+            LocalDateTime localTime,
+            @Nullable ZoneId zone,
+            @Nullable ZoneNames zoneNames) {}
 
     public TimePattern(String pattern) {
         formatter = new DateTimeFormatterBuilder()
@@ -29,6 +33,7 @@ public final class TimePattern {
                 .parseDefaulting(ChronoField.ERA, 1)
                 .toFormatter(Locale.US)
                 .withResolverStyle(ResolverStyle.STRICT);
+        zoneNames = ZoneNames.findKind(pattern);
     }
 
     /** Returns null unless {@code text} matches and has a complete date, and either a complete time of day or none. */
@@ -46,7 +51,8 @@ public final class TimePattern {
             ZoneId offset = parsed.query(TemporalQueries.offset());
             return new ParsedTime(
                     LocalDate.from(parsed).atTime(time == null ? LocalTime.MIDNIGHT : time),
-                    offset == null ? parsed.query(TemporalQueries.zoneId()) : offset);
+                    offset == null ? parsed.query(TemporalQueries.zoneId()) : offset,
+                    offset == null ? zoneNames : null);
         } catch (DateTimeException _) {
             return null;
         }

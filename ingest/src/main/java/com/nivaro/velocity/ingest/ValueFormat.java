@@ -2,6 +2,7 @@ package com.nivaro.velocity.ingest;
 
 import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 
+import com.nivaro.velocity.protocol.CompositeKeys;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import java.util.Locale;
@@ -37,6 +38,13 @@ public record ValueFormat(TimeFormat times, IntegerFormat integers, TextFormat s
             return key;
         }
         throw createInputError(name + " is required");
+    }
+
+    /** Returns the value of a composite key, each of whose parts follows the rules of {@link #parseKey}. */
+    public String parseCompositeKey(String name, String text) {
+        return CompositeKeys.joinValues(CompositeKeys.splitValues(text).stream()
+                .map(part -> parseKey("a part of " + name, part))
+                .toArray(String[]::new));
     }
 
     private static boolean parseBoolean(String name, String text) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.ingest.TimeFormat.EpochUnit;
 import java.time.Instant;
+import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -72,5 +73,47 @@ final class TimeFormatTest {
     void refusesAnAmbiguousTime(String text, EpochUnit unit, ZoneId zone, String expectedMessage) {
         assertThatThrownBy(() -> new TimeFormat(unit, zone, List.of()).parseMillis("time", text))
                 .hasMessageContaining(expectedMessage);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2026-07-01 12:00 BST, Europe/London, +01:00",
+        "2026-07-01 12:00 GMT, Europe/London, Z",
+        "2026-07-01 12:00 IST, Asia/Kolkata, +05:30",
+        "2026-07-01 12:00 IST, Europe/Dublin, +01:00",
+        "2026-07-01 12:00 CST, Asia/Shanghai, +08:00",
+        "2026-07-01 12:00 MST, America/Phoenix, -07:00",
+        "2026-07-01 12:00 EST, America/Panama, -05:00",
+        "2026-01-15 12:00 AEST, Australia/Brisbane, +10:00",
+        "2026-11-01 01:30 PDT, America/Los_Angeles, -07:00",
+        "2026-11-01 01:30 PST, America/Los_Angeles, -08:00",
+        "2026-07-01 12:00 EDT, , -04:00",
+        "2026-07-01 12:00 CEST, UTC, +02:00",
+        "2026-07-01 12:00 UTC, , Z",
+        "2026-07-01 12:00 +05:30, , +05:30",
+        "2026-07-01 12:00 GMT+02:00, , +02:00",
+        "2026-07-01 12:00 Asia/Tokyo, UTC, +09:00"
+    })
+    void readsAZoneNameAsTheOffsetThatItHasAtThatTime(String text, ZoneId zone, String expectedOffset) {
+        assertThat(parseNamedTime(text, zone))
+                .isEqualTo(OffsetDateTime.parse(text.substring(0, 16).replace(' ', 'T') + expectedOffset)
+                        .toInstant()
+                        .toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "2026-07-01 12:00 BST,",
+        "2026-07-01 12:00 IST, UTC",
+        "2026-01-15 12:00 CST,",
+        "2026-07-01 12:00 EST, America/New_York",
+        "2026-07-01 12:00 CET,"
+    })
+    void refusesAZoneNameThatIsSharedOrOutOfSeason(String text, ZoneId zone) {
+        assertThatThrownBy(() -> parseNamedTime(text, zone)).hasMessageContaining("zone name");
+    }
+
+    private static long parseNamedTime(String text, ZoneId zone) {
+        return new TimeFormat(null, zone, List.of(new TimePattern("yyyy-MM-dd HH:mm z"))).parseMillis("time", text);
     }
 }

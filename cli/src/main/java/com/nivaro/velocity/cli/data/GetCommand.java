@@ -3,6 +3,7 @@ package com.nivaro.velocity.cli.data;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
@@ -58,7 +59,11 @@ public final class GetCommand extends ClientCommand {
     @Override
     protected Output sendRequests(VelocityClient client) {
         ValueFormat format = values.createFormat();
-        String key = format.parseKey("KEY_VALUE", keyValue);
+        boolean isComposite = EventFormat.getStream(client.getSchema(), stream).keys().stream()
+                .anyMatch(candidate ->
+                        candidate.name().equals(keyName) && candidate.fieldIds().size() > 1);
+        String key =
+                isComposite ? format.parseCompositeKey("KEY_VALUE", keyValue) : format.parseKey("KEY_VALUE", keyValue);
         ReadOptions options =
                 ReadOptions.DEFAULTS.withMaxStaleness(maxStaleness).withPinnedNode(nodeId);
         for (String token : tokens) {

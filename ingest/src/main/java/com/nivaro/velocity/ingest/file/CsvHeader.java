@@ -15,7 +15,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The header of a CSV file: of its first rows, under any separator, the one that names the most columns. */
+/**
+ * The header of a CSV file: of its first rows, under any separator, the first that names every required column, or else
+ * the one that names the most columns.
+ */
 record CsvHeader(char separator, long lineNumber, List<String> names) {
     static final int MAX_LINE_NUMBER = 100;
 
@@ -34,19 +37,51 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
         CsvHeader best = null;
         long bestCount = 1;
         List<String> lines = prefix.lines().limit(MAX_LINE_NUMBER).toList();
-        for (int index = 0; index < lines.size(); index++) {
+        for (int index = 0; index < lines.size() && (best == null || !best.isComplete(format, options)); index++) {
             for (char separator : SEPARATORS) {
                 CsvHeader header = new CsvHeader(separator, index + 1, splitLine(lines.get(index), separator, options));
                 long count = format.getColumnNames().stream()
                         .filter(name -> header.findCells(options.getSource(name)).length > 0)
                         .count();
-                if (count > bestCount) {
+                if (count > bestCount
+                        || (count > 1
+                                && header.isComplete(format, options)
+                                && (best == null || !best.isComplete(format, options)))) {
                     best = header;
                     bestCount = count;
                 }
             }
         }
         return best;
+    }
+
+    /**
+     * Throws {@link IllegalArgumentException} if the lines of {@code prefix} above this header include rows, which would be
+     * skipped as titles: one with the header's cells, or two consecutive ones with equally many.
+     */
+    void requireOnlyTitlesAbove(String prefix, EventFormat format, ImportOptions options) {
+        List<String> lines = prefix.lines().limit(lineNumber - 1).toList();
+        long requiredCount = IntStream.range(0, format.getColumnNames().size())
+                .filter(column -> isRequired(column, format, options))
+                .count();
+        for (char candidate : SEPARATORS) {
+            int previousCellCount = 0;
+            for (int index = 0; index < lines.size(); index++) {
+                List<String> cells = splitLine(lines.get(index), candidate, options);
+                long valueCount = countValues(cells);
+                boolean hasRowValues = valueCount >= Math.max(requiredCount, 2);
+                if (hasRowValues
+                        && ((candidate == separator
+                                        && cells.size() == names.size()
+                                        && 2 * valueCount > countValues(names))
+                                || (cells.size() == previousCellCount && valueCount > 2))) {
+                    throw createError(
+                            "follows line %s, which has the values of a row; give those rows a header and a file of their own, or remove the lines above the header"
+                                    .formatted(index + 1));
+                }
+                previousCellCount = hasRowValues ? cells.size() : 0;
+            }
+        }
     }
 
     /** Throws {@link IllegalArgumentException} if a column is missing, repeated or unknown. */
@@ -63,11 +98,9 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
                 }
             }
             boolean isId = column == EventFormat.ID_COLUMN;
-            boolean isRequired = isId
-                    ? options.idColumnNames().isEmpty()
-                    : format.getField(column).required();
             if (cellsByColumn[column].length == 0
-                    && (isRequired || options.sourceNames().containsKey(name))) {
+                    && (isRequired(column, format, options)
+                            || options.sourceNames().containsKey(name))) {
                 throw createError("has no column '%s'; if it has another name, set --column %s=NAME%s"
                         .formatted(source.path(), name, isId ? ", and if the rows have no id, set --id-from" : ""));
             }
@@ -87,6 +120,23 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
                             .formatted(unknownNames, format.getColumnNames()));
         }
         return new Binding(cellsByColumn, unusedCells);
+    }
+
+    private boolean isComplete(EventFormat format, ImportOptions options) {
+        List<String> columnNames = format.getColumnNames();
+        return IntStream.range(0, columnNames.size())
+                .filter(column -> isRequired(column, format, options))
+                .allMatch(column -> findCells(options.getSource(columnNames.get(column))).length > 0);
+    }
+
+    private static boolean isRequired(int column, EventFormat format, ImportOptions options) {
+        return column == EventFormat.ID_COLUMN
+                ? options.idColumnNames().isEmpty()
+                : format.getField(column).required();
+    }
+
+    private static long countValues(List<String> cells) {
+        return cells.stream().filter(cell -> !cell.isEmpty()).count();
     }
 
     /** Returns no index unless the header has {@code source}, or each of its parts between plus signs. */
@@ -123,7 +173,7 @@ record CsvHeader(char separator, long lineNumber, List<String> names) {
         }
     }
 
-    private static String normalizeName(String name) {
+    static String normalizeName(String name) {
         return name.toLowerCase(Locale.ROOT).replace(' ', '_').replace('-', '_');
     }
 

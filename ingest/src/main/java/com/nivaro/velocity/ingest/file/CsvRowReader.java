@@ -27,6 +27,7 @@ final class CsvRowReader implements RowReader {
     private final ImportOptions options;
     private final List<String> cells = new ArrayList<>();
     private CsvHeader.Binding binding;
+    private HeaderMatcher headers;
     private long lineNumber;
     private int rowLength;
 
@@ -60,6 +61,11 @@ final class CsvRowReader implements RowReader {
     @Override
     public void bindColumns(EventFormat format) {
         binding = header.bindColumns(format, options);
+        headers = new HeaderMatcher(
+                header,
+                format.getColumnNames().stream()
+                        .map(name -> options.getSource(name).path())
+                        .toList());
     }
 
     @Override
@@ -68,7 +74,12 @@ final class CsvRowReader implements RowReader {
             while (records.hasNext()) {
                 readCells(records.next());
                 // Concatenated files repeat their header.
-                if (rowLength > 0 && !cells.equals(header.names())) {
+                if (rowLength > 0 && !headers.isSameHeader(cells)) {
+                    if (headers.hasOtherHeader(cells)) {
+                        throw new IOException(
+                                "line %s has a header that differs from that on line %s; import each file by itself"
+                                        .formatted(lineNumber, header.lineNumber()));
+                    }
                     return true;
                 }
             }
@@ -88,6 +99,16 @@ final class CsvRowReader implements RowReader {
     @Override
     public int getRowLength() {
         return rowLength;
+    }
+
+    @Override
+    public String getRowText() {
+        return String.join(" ", cells);
+    }
+
+    @Override
+    public boolean canReadTime() {
+        return binding.cellsByColumn()[EventFormat.TIME_COLUMN].length > 0;
     }
 
     @Override
@@ -133,8 +154,8 @@ final class CsvRowReader implements RowReader {
 
     private static String convertCell(String cell) {
         // Exports for spreadsheets write ="007" to keep leading zeros.
-        if (cell.length() > 3 && cell.startsWith("=\"") && cell.endsWith("\"")) {
-            return cell.substring(2, cell.length() - 1);
+        if (cell.length() >= 3 && cell.startsWith("=\"") && cell.endsWith("\"")) {
+            return cell.substring(2, cell.length() - 1).replace("\"\"", "\"");
         }
         // Converting a file's line endings must not change an event.
         return cell.indexOf('\r') < 0 ? cell : cell.replace("\r\n", "\n").replace('\r', '\n');

@@ -59,15 +59,20 @@ public final class FileImporter {
         this.format = format;
         this.options = options;
         this.listener = listener;
-        pipeline = new AppendPipeline<>(appender, listener::reportRejection, listener::reportMessage);
+        pipeline = new AppendPipeline<>(appender, this::rejectRow, listener::reportMessage);
         options.sourceNames().keySet().forEach(name -> format.getColumn("--column", name));
         timeSource = options.getSource("time");
-        derivedIds = options.idColumnNames().isEmpty() ? null : new DerivedIds(format, options.idColumnNames());
+        derivedIds = options.idColumnNames().isEmpty()
+                ? null
+                : new DerivedIds(format, options.idColumnNames(), this::drainPipeline);
     }
 
     /** Returns once every row has a definite outcome. If reading fails, the rows before the failure have one too. */
     public IngestCounts importRows(InputStream input) throws IOException {
         RowReader reader = new RowReaders(format, options, listener::reportMessage).openReader(input);
+        if (!reader.canReadTime()) {
+            pipeline.setMissingTimeRemedy("add the column time, or set --column time=NAME");
+        }
         try {
             for (long rowCount = 1; reader.advanceRow(); rowCount++) {
                 followSchema(reader);
@@ -127,21 +132,67 @@ public final class FileImporter {
         }
     }
 
+    private void rejectRow(long lineNumber, VelocityException cause) {
+        if (derivedIds != null) {
+            derivedIds.addRefusedRow(lineNumber);
+        }
+        listener.reportRejection(lineNumber, cause);
+    }
+
     private @Nullable Object[] readValues(RowReader reader) {
-        @Nullable String[] row = reader.readRow();
-        for (int column = 0; column < row.length; column++) {
-            String value = row[column];
-            if (value != null && value.indexOf(REPLACEMENT_CHARACTER) >= 0) {
-                throw EventFormat.createInputError("%s is not valid %s; set --encoding (such as windows-1252)"
-                        .formatted(format.getColumnNames().get(column), options.encoding()));
+        if (derivedIds == null) {
+            return parseRow(reader, reader.readRow());
+        }
+        @Nullable String[] row;
+        try {
+            row = reader.readRow();
+        } catch (VelocityException rejection) {
+            derivedIds.addUnreadableRow(reader.getLineNumber(), reader.getRowText());
+            throw rejection;
+        }
+        @Nullable Object[] values;
+        try {
+            values = parseRow(reader, row);
+            for (int column = EventFormat.TIME_COLUMN; column < row.length; column++) {
+                requirePresence(column, row[column]);
             }
+        } catch (VelocityException rejection) {
+            derivedIds.addInvalidRow(reader.getLineNumber(), column -> parseColumn(reader, row, column));
+            throw rejection;
+        }
+        values[EventFormat.ID_COLUMN] = derivedIds.createId(reader.getLineNumber(), row, values);
+        return values;
+    }
+
+    private @Nullable Object[] parseRow(RowReader reader, @Nullable String[] row) {
+        for (int column = 0; column < row.length; column++) {
+            requireValidEncoding(column, row[column]);
         }
         timeSource.requireTime(row[EventFormat.TIME_COLUMN]);
-        @Nullable Object[] values = format.parseRow(row, reader instanceof CsvRowReader);
-        if (derivedIds != null) {
-            values[EventFormat.ID_COLUMN] = derivedIds.createId(values);
+        return format.parseRow(row, reader instanceof CsvRowReader);
+    }
+
+    private @Nullable Object parseColumn(RowReader reader, @Nullable String[] row, int column) {
+        String text = row[column];
+        requireValidEncoding(column, text);
+        if (column == EventFormat.TIME_COLUMN) {
+            timeSource.requireTime(text);
         }
-        return values;
+        requirePresence(column, text);
+        return text == null ? null : format.parseColumn(column, text, reader instanceof CsvRowReader);
+    }
+
+    private void requirePresence(int column, @Nullable String text) {
+        if (text == null && format.getField(column).required()) {
+            throw EventFormat.createInputError(format.getField(column).name() + " is required");
+        }
+    }
+
+    private void requireValidEncoding(int column, @Nullable String text) {
+        if (text != null && text.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+            throw EventFormat.createInputError("%s is not valid %s; set --encoding (such as windows-1252)"
+                    .formatted(format.getColumnNames().get(column), options.encoding()));
+        }
     }
 
     private void waitForCapacity() {

@@ -61,6 +61,16 @@ final class JsonLinesReader implements RowReader {
     }
 
     @Override
+    public String getRowText() {
+        return line;
+    }
+
+    @Override
+    public boolean canReadTime() {
+        return true;
+    }
+
+    @Override
     public @Nullable String[] readRow() {
         @Nullable String[] row = format.createRow();
         mapping.readRow(line, row);

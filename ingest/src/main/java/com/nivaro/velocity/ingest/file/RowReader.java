@@ -17,6 +17,12 @@ interface RowReader {
 
     int getRowLength();
 
+    /** Returns the current row's values, also if it is malformed. */
+    String getRowText();
+
+    /** Returns false if no row of the file can have a time. */
+    boolean canReadTime();
+
     /** Reads the columns of {@code format} from now on. */
     void bindColumns(EventFormat format);
 

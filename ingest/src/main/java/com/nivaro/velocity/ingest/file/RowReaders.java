@@ -39,6 +39,7 @@ record RowReaders(EventFormat format, ImportOptions options, Consumer<String> lo
             }
         }
         if (header != null && header.lineNumber() > 1) {
+            header.requireOnlyTitlesAbove(prefix, format, options);
             log.accept("the header is on line %s; the lines above it are skipped".formatted(header.lineNumber()));
         }
         return createReader(text, header);

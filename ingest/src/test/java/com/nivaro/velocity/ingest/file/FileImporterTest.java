@@ -12,6 +12,7 @@ import com.nivaro.velocity.ingest.TextFormat;
 import com.nivaro.velocity.ingest.TimeFormat;
 import com.nivaro.velocity.ingest.TimePattern;
 import com.nivaro.velocity.ingest.ValueFormat;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
@@ -24,15 +25,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each test sets the options that it needs. An input that ends with a file extension is a file in {@code inputs/}. */
 final class FileImporterTest implements FileImporter.Listener {
     private static final AppendResult APPLIED = new AppendResult(null, 0, null, null, Map.of(), List.of(), null, null);
 
+    private static final String HEADER = "id,card,merchant,amount\n";
+
+    private final List<SchemaDescriptor.Key> keys = new ArrayList<>(
+            List.of(new SchemaDescriptor.Key("card", 0, List.of()), new SchemaDescriptor.Key("device", 3, List.of())));
+    private CompletableFuture<AppendResult> appendResult = CompletableFuture.completedFuture(APPLIED);
     private final List<String> rejections = new ArrayList<>();
     private final List<Field> fields = new ArrayList<>(List.of(
             new Field("card", FieldType.STRING, true, false),
@@ -214,6 +222,95 @@ final class FileImporterTest implements FileImporter.Listener {
         assertThat(rejections.getLast()).startsWith("3: fee must be a 64-bit integer");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "\nid,card,merchant,amount,country\nb1,c,m,1,FR",
+                "\nid,merchant,card,amount\nb1,m,c,1",
+                "\nid,shop,pan,cents\nb1,m,c,1",
+                "\nmerchant,card,id,amount,3ds\nm,c,b1,1,y",
+                "\n\ufeff\"merchant\",\"card\",\"id\",\"amount\"\nm,c,b1,1",
+                "id,merchant,card,amount\nb1,m,c,1"
+            })
+    void stopsAtAnotherHeaderAfterTheRowsAboveIt(String secondFile) {
+        assertThatThrownBy(() -> createImporter().importRows(openInput(HEADER + "a1,c,m,1\na2,c,m,1" + secondFile)))
+                .hasMessageContaining("has a header that differs from that on line 1")
+                .hasMessageContaining(secondFile.startsWith("\n") ? "2 applied" : "1 applied");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a1,c,m,1\n", "id,pan,merchant,amount\na1,c,m,1\n", "n;pan;shop;cents;x\na1;c;m;1;y\n"})
+    void refusesRowsAboveTheHeader(String firstFile) {
+        assertThatThrownBy(() -> readColumn(firstFile + HEADER + "b1,c,m,1", "id"))
+                .hasMessageContaining("has the values of a row");
+    }
+
+    @Test
+    void skipsTitlesAndEqualHeadersButNoRowWithAColumnName() throws IOException {
+        String titles = "Charges, by card,,\nAccount:,1234,,\nFrom:,2026-11-02,,\n";
+        String repeatedHeader = "\ufeff\"ID\",\"Card\",\"Merchant\",\"Amount\"\n";
+        assertThat(readColumn(titles + HEADER + "a,card,ID,1\n" + repeatedHeader + "b,c,m,1", "id"))
+                .containsExactly("a", "b");
+        assertThat(rejections).isEmpty();
+    }
+
+    @Test
+    void readsTextFormulas() throws IOException {
+        String header = "id,card,merchant,amount,country\n";
+        assertThat(readColumn(header + "1,c,m,1,=\"\"\n2,c,m,1,=\"a\"\"b\"\n3,=\"\",m,1,FR", "country"))
+                .containsExactly(null, "a\"b");
+        assertThat(rejections).containsExactly("4: card is required");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"c,m,900,M\ufffdnchen", "c,m,9OO,DE", "c,m\ufffd,900,DE", ",m,900,DE", "c,m,900,Bonn, DE"})
+    void givesNoIdThatTheCorrectionOfARejectedRowWouldChange(String rejectedRow) throws IOException {
+        idColumnNames = List.of("merchant", "amount");
+        String csv = "card,merchant,amount,country\n%s\nc,m,900,FR\nx,y,7,IT";
+        List<Object> correctedIds = readColumn(csv.formatted("c,m,900,DE"), "id");
+        assertThat(readColumn(csv.formatted(rejectedRow), "id")).containsExactly(correctedIds.getLast());
+        assertThat(rejections.getLast()).startsWith("3: its id depends on the rejected line 2");
+    }
+
+    @Test
+    void sendsNoRowAfterAnEqualOneThatTheClusterRefuses() throws IOException {
+        idColumnNames = List.of("merchant", "amount");
+        appendResult = CompletableFuture.failedFuture(new VelocityException(ErrorCode.IDENTITY_CONFLICT, "conflict"));
+        createImporter().importRows(openInput("card,merchant,amount,country\nc,m,900,DE\nc,m,900,FR"));
+        assertThat(rejections).hasSize(2).last().asString().startsWith("3: its id depends on the rejected line 2");
+    }
+
+    @Test
+    void derivesTheIdsOfTheEarlierRelease() throws IOException {
+        idColumnNames = List.of("merchant", "amount");
+        assertThat(readColumn("card,merchant,amount\nc,m,900\nc,m,900", "id"))
+                .containsExactly(
+                        UUID.nameUUIDFromBytes("1:m3:900/1".getBytes(UTF_8)).toString(),
+                        UUID.nameUUIDFromBytes("1:m3:900/2".getBytes(UTF_8)).toString());
+    }
+
+    @Test
+    void refusesAFileInWhichAMinorityOfAmountsHasDecimals() {
+        assertThatThrownBy(() -> readColumn(HEADER + "1,c,m,7\n".repeat(20) + "2,c,m,4.5\n".repeat(2), "amount"))
+                .hasMessageContaining("--decimals amount=2");
+    }
+
+    @Test
+    void rejectsNoValueBecauseOfAKeyThatWasAddedOnAnExistingField() throws IOException {
+        keys.add(new SchemaDescriptor.Key("merchant", List.of(1), List.of(), false));
+        String line = "{\"id\": 1, \"card\": \"c\", \"merchant\": \"%s\", \"amount\": 1}\n";
+        assertThat(readColumn(line.formatted("") + line.formatted("T2 ") + line.formatted("N/A"), "merchant"))
+                .containsExactly("", "T2 ", "N/A");
+    }
+
+    @Test
+    void stopsIfTheStreamRequiresATimeAndTheFileHasNoSuchColumn() {
+        appendResult = CompletableFuture.failedFuture(
+                new VelocityException(ErrorCode.INVALID_INPUT, "time is required, because stream s has a retention"));
+        assertThatThrownBy(() -> createImporter().importRows(openInput(HEADER + "1,c,m,1")))
+                .hasMessageContaining("--column time=NAME");
+    }
+
     @Override
     public void reportRejection(long lineNumber, VelocityException cause) {
         rejections.add(lineNumber + ": " + cause.getMessage());
@@ -250,7 +347,7 @@ final class FileImporterTest implements FileImporter.Listener {
         return new FileImporter(
                 _ -> {
                     appendCallback.run();
-                    return CompletableFuture.completedFuture(APPLIED);
+                    return appendResult;
                 },
                 this::createSchema,
                 new EventFormat(createSchema(), "s", new ValueFormat(times, integers, strings), null),
@@ -259,8 +356,6 @@ final class FileImporterTest implements FileImporter.Listener {
     }
 
     private SchemaDescriptor createSchema() {
-        List<SchemaDescriptor.Key> keys = List.of(
-                new SchemaDescriptor.Key("card", 0, List.of()), new SchemaDescriptor.Key("device", 3, List.of()));
         return new SchemaDescriptor(
                 fields.size(),
                 List.of(new SchemaDescriptor.Stream("s", List.copyOf(fields), keys, List.of(), List.of())));

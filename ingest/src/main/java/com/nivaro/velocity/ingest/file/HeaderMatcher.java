@@ -1,0 +1,83 @@
+package com.nivaro.velocity.ingest.file;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Recognizes the later headers in concatenated CSV files. */
+final class HeaderMatcher {
+    private final List<String> headerNames;
+    private final Set<String> knownNames;
+
+    /** {@code sourceNames} are the names under which columns are read, whether or not {@code header} has them. */
+    HeaderMatcher(CsvHeader header, List<String> sourceNames) {
+        headerNames = header.names().stream().map(HeaderMatcher::normalizeCell).toList();
+        knownNames = new HashSet<>(headerNames);
+        sourceNames.forEach(name -> knownNames.add(normalizeCell(name)));
+        knownNames.remove("");
+    }
+
+    boolean isSameHeader(List<String> cells) {
+        return cells.size() == headerNames.size() && hasHeaderNames(cells, 0);
+    }
+
+    /** Returns whether {@code cells} are, or end with, a header under which the following rows would be misread. */
+    boolean hasOtherHeader(List<String> cells) {
+        // After a file without a final line break, the first name continues the last value.
+        int lastIndex = headerNames.size() - 1;
+        if (cells.size() == 2 * lastIndex + 1 && hasHeaderNames(cells.subList(lastIndex + 1, cells.size()), 1)) {
+            return false;
+        }
+        return isHeader(cells, 0)
+                || (cells.size() > headerNames.size() && isHeader(cells.subList(lastIndex + 1, cells.size()), 1));
+    }
+
+    /** Returns whether {@code cells} are the header's names from {@code firstIndex} on. */
+    private boolean hasHeaderNames(List<String> cells, int firstIndex) {
+        for (int index = 0; index < cells.size(); index++) {
+            if (!normalizeCell(cells.get(index)).equals(headerNames.get(firstIndex + index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** A value can equal a name, as the country ID does. A row with a number therefore needs a majority of names. */
+    private boolean isHeader(List<String> cells, int firstIndex) {
+        int valueCount = 0;
+        int numberCount = 0;
+        for (String cell : cells) {
+            if (!cell.isEmpty()) {
+                valueCount++;
+                numberCount += hasDigit(cell) ? 1 : 0;
+            }
+        }
+        if (2 * numberCount >= valueCount) {
+            return false;
+        }
+        List<String> names = cells.stream().map(HeaderMatcher::normalizeCell).toList();
+        long knownCount = names.stream().distinct().filter(knownNames::contains).count();
+        if (numberCount > 0) {
+            return knownCount >= 3 && 2 * knownCount > valueCount;
+        }
+        return knownCount >= 2
+                || IntStream.range(0, Math.min(names.size(), headerNames.size() - firstIndex))
+                        .anyMatch(index -> !names.get(index).isEmpty()
+                                && names.get(index).equals(headerNames.get(firstIndex + index)));
+    }
+
+    private static boolean hasDigit(String cell) {
+        for (int index = 0; index < cell.length(); index++) {
+            if (Character.isDigit(cell.charAt(index))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** After a byte order mark, the parser keeps the quotes of the first name. */
+    private static String normalizeCell(String cell) {
+        return CsvHeader.normalizeName(cell.replace("\"", ""));
+    }
+}
