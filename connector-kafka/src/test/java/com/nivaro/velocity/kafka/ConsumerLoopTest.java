@@ -288,7 +288,7 @@ final class ConsumerLoopTest {
     @Test
     void countsTheBytesOfRecordsThatWaitForTheSchema() {
         schema = new CompletableFuture<>();
-        byte[] value = new byte[1 << 20];
+        byte[] value = new byte[4 << 20];
         consumer.setMaxPollRecords(ConnectorOptions.MAX_POLL_RECORD_COUNT);
         for (int index = 0; index < 200; index++) {
             consumer.addRecord(createRecord(value));
@@ -297,7 +297,7 @@ final class ConsumerLoopTest {
             loop.pollRecords();
         }
         assertThat(consumer.paused()).containsExactly(PARTITION);
-        assertThat(loop.getStatus().pendingCount()).isBetween(64, 64 + ConnectorOptions.MAX_POLL_RECORD_COUNT);
+        assertThat(loop.getStatus().pendingCount()).isBetween(16, 16 + ConnectorOptions.MAX_POLL_RECORD_COUNT);
     }
 
     @Test

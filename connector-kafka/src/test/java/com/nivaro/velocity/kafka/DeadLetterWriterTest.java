@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 final class DeadLetterWriterTest {
-    private static final VelocityException CAUSE = new VelocityException(ErrorCode.INVALID_INPUT, "malformed");
+    private final VelocityException cause = new VelocityException(ErrorCode.INVALID_INPUT, "malformed");
 
     private Function<ProducerRecord<byte[], byte[]>, @Nullable KafkaException> findRefusal = _ -> null;
     private final MockProducer<byte[], byte[]> producer =
@@ -41,9 +41,9 @@ final class DeadLetterWriterTest {
         findRefusal = letter -> letter.value().length > 10
                 ? new RecordTooLargeException()
                 : letter.key() == null ? new InvalidRecordException("no key") : null;
-        writer.sendRecord(new ConsumerRecord<>("charges", 1, 7, "a".getBytes(UTF_8), new byte[11]), CAUSE);
-        writer.sendRecord(new ConsumerRecord<>("charges", 1, 8, null, new byte[3]), CAUSE);
-        writer.sendRecord(new ConsumerRecord<>("charges", 1, 9, "b".getBytes(UTF_8), new byte[4]), CAUSE);
+        writer.sendRecord(new ConsumerRecord<>("charges", 1, 7, "a".getBytes(UTF_8), new byte[11]), cause);
+        writer.sendRecord(new ConsumerRecord<>("charges", 1, 8, null, new byte[3]), cause);
+        writer.sendRecord(new ConsumerRecord<>("charges", 1, 9, "b".getBytes(UTF_8), new byte[4]), cause);
         writer.waitUntilDurable();
         assertThat(producer.history())
                 .map(letter -> new String(letter.key(), UTF_8) + " " + letter.value().length)
@@ -55,7 +55,7 @@ final class DeadLetterWriterTest {
         var refusals = List.of(new KafkaException("part of a batch with invalid records"))
                 .iterator();
         findRefusal = _ -> refusals.hasNext() ? refusals.next() : null;
-        writer.sendRecord(new ConsumerRecord<>("charges", 1, 7, null, new byte[3]), CAUSE);
+        writer.sendRecord(new ConsumerRecord<>("charges", 1, 7, null, new byte[3]), cause);
         writer.waitUntilDurable();
         assertThat(producer.history()).hasSize(1);
     }
@@ -63,7 +63,7 @@ final class DeadLetterWriterTest {
     @Test
     void failsAtTheFirstSendThatTimesOut() {
         findRefusal = _ -> new TimeoutException("no metadata");
-        assertThatThrownBy(() -> writer.sendRecord(new ConsumerRecord<>("charges", 1, 7, null, new byte[3]), CAUSE))
+        assertThatThrownBy(() -> writer.sendRecord(new ConsumerRecord<>("charges", 1, 7, null, new byte[3]), cause))
                 .hasMessageContaining("no metadata");
     }
 }
