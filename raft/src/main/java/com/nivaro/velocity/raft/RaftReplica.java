@@ -23,6 +23,8 @@ import com.nivaro.velocity.raft.message.Message.CertificateResponse;
 import com.nivaro.velocity.raft.message.Message.CopyRequest;
 import com.nivaro.velocity.raft.message.Message.CopyResponse;
 import com.nivaro.velocity.raft.message.Message.EpochNotice;
+import com.nivaro.velocity.raft.message.Message.GenerationRequest;
+import com.nivaro.velocity.raft.message.Message.GenerationResponse;
 import com.nivaro.velocity.raft.message.Message.RepairGrant;
 import com.nivaro.velocity.raft.message.Message.RepairRequest;
 import com.nivaro.velocity.raft.message.Message.VerifyRequest;
@@ -37,6 +39,7 @@ import com.nivaro.velocity.raft.role.Handover;
 import com.nivaro.velocity.raft.role.OwnerRole;
 import com.nivaro.velocity.raft.role.Role;
 import com.nivaro.velocity.raft.verification.CheckpointRepair;
+import com.nivaro.velocity.raft.verification.GenerationExchange;
 import com.nivaro.velocity.raft.verification.LogCopy;
 import com.nivaro.velocity.raft.verification.RebootCertificates;
 import com.nivaro.velocity.raft.verification.Suspension;
@@ -61,6 +64,7 @@ public final class RaftReplica {
     private final RaftLog log;
     private final Election election;
     private final Handover handover;
+    private final GenerationExchange generations;
     private final Verification verification;
     private final LogCopy logCopy;
     private final RebootCertificates certificates;
@@ -86,7 +90,8 @@ public final class RaftReplica {
         log = context.log;
         election = new Election(context);
         handover = new Handover(context);
-        verification = new Verification(context);
+        generations = new GenerationExchange(context);
+        verification = new Verification(context, generations);
         logCopy = new LogCopy(context);
         certificates = new RebootCertificates(context);
         repair = new CheckpointRepair(context);
@@ -104,6 +109,10 @@ public final class RaftReplica {
             if (message instanceof CertificateResponse response) {
                 suspension.receiveResponse(fromNodeId, response);
             }
+            return;
+        }
+        if ((message instanceof VoteRequest || message instanceof Vote) && !generations.hasCompared(fromNodeId)) {
+            generations.requestComparison(fromNodeId);
             return;
         }
         if (message.epoch() > getEpoch()) {
@@ -135,6 +144,8 @@ public final class RaftReplica {
             case CertificateRequest request -> certificates.issueCertificate(fromNodeId, request.incarnation());
             case VerifyRequest request -> answerNonce(fromNodeId, request);
             case VerifyResponse response -> verification.receiveResponse(fromNodeId, response);
+            case GenerationRequest request -> restartIfOld(generations.receiveRequest(fromNodeId, request));
+            case GenerationResponse response -> restartIfOld(generations.receiveResponse(fromNodeId, response));
             case CopyRequest request -> logCopy.receiveRequest(fromNodeId, request);
             case CopyResponse response -> {
                 if (isCopyingLog() && logCopy.receiveResponse(fromNodeId, response)) {
@@ -154,6 +165,7 @@ public final class RaftReplica {
 
     /** Reports a reset connection. If the peer is the owner, a PreVote starts without waiting for the timeout. */
     public void onPeerDisconnected(int nodeId, long nowNanos) {
+        generations.forgetPeer(nodeId);
         if (nodeId == getOwnerNodeId() && !isOwner()) {
             beginInput(nowNanos);
             election.expireTimeout();
@@ -178,6 +190,7 @@ public final class RaftReplica {
         if (!context.isVerified) {
             pollVerification();
         }
+        generations.poll();
         pollRole();
         role.advanceCommitIndex();
         applyCommittedEntries();
@@ -471,6 +484,13 @@ public final class RaftReplica {
         context.sendWhenDurable(peerId, verification.createResponse(request.nonce(), flags));
     }
 
+    private void restartIfOld(boolean isDiskOld) {
+        if (isDiskOld) {
+            verification.restartProof();
+            becomeFollower();
+        }
+    }
+
     private boolean isCopyingLog() {
         return !context.isVerified && getOwnerNodeId() == NO_NODE;
     }
@@ -479,6 +499,7 @@ public final class RaftReplica {
         long epochBefore = getEpoch();
         if (verification.poll()) {
             context.isVerified = true;
+            context.isMarkerUnconfirmed = false;
             context.storage.setVerified(true);
             election.startTimer();
         } else if (getEpoch() != epochBefore) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.raft;
 
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.raft.context.RaftHost;
+import com.nivaro.velocity.raft.log.FileIdentity;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -29,6 +30,8 @@ public final class TestNode implements RaftHost, LogStorage {
     long failbackOffsetNanos;
     public boolean isMarkedVerified;
     public boolean hasDamagedCheckpoint;
+    public boolean isGenerationExchangeEnabled = true;
+    FileIdentity fileIdentity = new FileIdentity(1, 1);
     int suspensionPeerId;
     int storageReadCount;
     long releasedIndex;
@@ -58,7 +61,11 @@ public final class TestNode implements RaftHost, LogStorage {
         pendingReads.clear();
         appliedValues.clear();
         RecoveredLog log = new RecoveredLog(
-                hardState, List.copyOf(entries.tailMap(checkpoint.index() + 1).values()), condition, suspensionPeerId);
+                hardState,
+                List.copyOf(entries.tailMap(checkpoint.index() + 1).values()),
+                condition,
+                suspensionPeerId,
+                fileIdentity);
         replica = new RaftReplica(
                 id, group.membership, checkpoint, log, this, this, group.options, ++group.startCount, group.nowNanos);
         isRunning = true;
@@ -84,13 +91,28 @@ public final class TestNode implements RaftHost, LogStorage {
 
     /** Returns an action that puts the present disk back, and reboots. */
     public Runnable copyDisk() {
+        return copyDisk(this::reboot);
+    }
+
+    /** Returns an action that puts the present disk back beside the present marker, which a reboot has not removed. */
+    public Runnable copyDiskAndMarker() {
+        RecoveredLog.Condition condition =
+                isMarkedVerified ? RecoveredLog.Condition.VERIFIED : RecoveredLog.Condition.UNVERIFIED;
+        int copiedPeerId = suspensionPeerId;
+        return copyDisk(() -> {
+            suspensionPeerId = copiedPeerId;
+            start(condition);
+        });
+    }
+
+    private Runnable copyDisk(Runnable startAction) {
         Map<Long, LogEntry> copiedEntries = Map.copyOf(entries);
         byte[] copiedHardState = hardState;
         return () -> {
             entries.clear();
             entries.putAll(copiedEntries);
             hardState = copiedHardState;
-            reboot();
+            startAction.run();
         };
     }
 
@@ -127,6 +149,11 @@ public final class TestNode implements RaftHost, LogStorage {
     @Override
     public boolean isReachable(int nodeId) {
         return isPeerReachable.test(nodeId);
+    }
+
+    @Override
+    public boolean isGenerationExchangeEnabled() {
+        return isGenerationExchangeEnabled;
     }
 
     @Override

@@ -32,6 +32,7 @@ final class FaultInjector {
         POWER_LOSS_ON_ALL,
         PLANNED_RESTART,
         CLEAN_REBOOT_DURING_OUTAGE,
+        RETURN_TO_PREVIOUS_MACHINE,
         DAMAGED_CHECKPOINTS,
         DISK_LOSS,
         DISK_LOSS_BESIDE_LAGGING_REPLICA,
@@ -157,6 +158,10 @@ final class FaultInjector {
             }
             case CLEAN_REBOOT_DURING_OUTAGE -> {
                 rebootFaults.rebootDuringOutage(node, peers.getFirst(), peers.getLast());
+                yield () -> {};
+            }
+            case RETURN_TO_PREVIOUS_MACHINE -> {
+                rebootFaults.moveAndReturn(node, peers.getFirst(), peers.getLast());
                 yield () -> {};
             }
             case DAMAGED_CHECKPOINTS -> {

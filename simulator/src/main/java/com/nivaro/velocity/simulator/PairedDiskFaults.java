@@ -37,12 +37,22 @@ record PairedDiskFaults(Simulation simulation, SplittableRandom random, Consumer
         boolean emptiesAllDisks = random.nextBoolean()
                 && nodes.getFirst().getOwners().stream()
                         .allMatch(owner -> owner.epoch() < Timelines.EPOCHS_PER_TIMELINE);
+        boolean restoresTwoDisks = !emptiesAllDisks && random.nextBoolean();
         nodes.getFirst().getDisk().takeBackup();
+        if (restoresTwoDisks) {
+            nodes.get(1).getDisk().takeBackup();
+            // The third replica so learns of a later generation of each disk.
+            nodes.forEach(SimulatedNode::cutPower);
+            nodes.forEach(SimulatedNode::start);
+            simulation.waitUntil("every node serves after the reboot", cluster::isServing);
+        }
         nodes.getLast().kill();
         List<Append> charges = appendCharges("lost-");
 
-        trace.accept(emptiesAllDisks ? "all disks are wiped" : "one disk is old, one is wiped, and one lags");
-        cluster.countEvent(emptiesAllDisks ? "wiped_replica_sets" : "old_and_wiped_disks");
+        String eventName =
+                emptiesAllDisks ? "wiped_replica_sets" : restoresTwoDisks ? "two_old_disks" : "old_and_wiped_disks";
+        trace.accept(eventName);
+        cluster.countEvent(eventName);
         nodes.getFirst().cutPower();
         nodes.getFirst().getDisk().restoreBackup();
         for (SimulatedNode node : emptiesAllDisks ? nodes : List.of(nodes.get(1))) {
@@ -50,7 +60,12 @@ record PairedDiskFaults(Simulation simulation, SplittableRandom random, Consumer
             if (random.nextBoolean()) {
                 node.cutPower();
             }
-            node.getDisk().wipe();
+            if (restoresTwoDisks) {
+                node.cutPower();
+                node.getDisk().restoreBackup();
+            } else {
+                node.getDisk().wipe();
+            }
         }
         nodes.forEach(node -> simulation.scheduler.schedule(random.nextLong(100 * MILLISECOND), node::start));
         simulation.scheduler.runFor(150 * MILLISECOND);

@@ -69,6 +69,54 @@ final class RebootFaults {
         });
     }
 
+    /**
+     * Runs {@code node} on another machine for a while, and then on its first one again, whose marker has survived. By
+     * then only {@code holder}, which is cut off, has the entries that {@code lagging} has missed.
+     */
+    void moveAndReturn(SimulatedNode node, SimulatedNode holder, SimulatedNode lagging) {
+        if (random.nextInt(3) == 0) {
+            lagging.kill();
+        }
+        faultScheduler.accept(
+                random.nextLong(150 * MILLISECOND),
+                () -> restartCleanly(node, false, () -> {
+                    if (cluster.canLoseDisk(node)) {
+                        Runnable previousMachine = node.getDisk().moveToOtherMachine();
+                        faultScheduler.accept(random.nextLong(200 * MILLISECOND), () -> {
+                            network.isolateNode(lagging.getId());
+                            scheduleOperations(6, 100 * MILLISECOND);
+                            faultScheduler.accept(
+                                    random.nextLong(400 * MILLISECOND),
+                                    () -> returnToMachine(node, holder, lagging, previousMachine));
+                        });
+                    } else {
+                        lagging.start();
+                    }
+                }));
+    }
+
+    private void returnToMachine(
+            SimulatedNode node, SimulatedNode holder, SimulatedNode lagging, Runnable previousMachine) {
+        network.healNode(lagging.getId());
+        lagging.start();
+        if (!cluster.canLoseDisk(node)) {
+            return;
+        }
+        node.kill();
+        previousMachine.run();
+        cluster.countEvent("returns_to_previous_machine");
+        node.start();
+        if (random.nextBoolean()) {
+            network.replayOldFrames(node.getId());
+            network.replayOldFrames(lagging.getId());
+        }
+        faultScheduler.accept(random.nextLong(8 * MILLISECOND), () -> {
+            network.isolateNode(holder.getId());
+            scheduleOperations(6, 600 * MILLISECOND);
+            faultScheduler.accept(random.nextLong(900 * MILLISECOND), () -> network.healNode(holder.getId()));
+        });
+    }
+
     /** No operation may start once the final audit has begun. */
     private void scheduleOperations(int count, long durationNanos) {
         for (int index = 0; index < count; index++) {

@@ -27,6 +27,8 @@ class RandomFaultsTest {
                         "store_maintenance_steps",
                         "crashed_store_checkpoints",
                         "old_and_wiped_disks",
+                        "two_old_disks",
+                        "returns_to_previous_machine",
                         "wiped_replica_sets",
                         "accepted_data_losses");
     }

@@ -3,11 +3,14 @@ package com.nivaro.velocity.raft.context;
 import static com.nivaro.velocity.protocol.NodeAddress.NO_NODE;
 
 import com.nivaro.velocity.raft.log.ConfigurationHistory;
+import com.nivaro.velocity.raft.log.FileIdentity;
+import com.nivaro.velocity.raft.log.GenerationState;
 import com.nivaro.velocity.raft.log.HardState;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RaftLog;
 import com.nivaro.velocity.raft.log.RecoveredLog;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
+import com.nivaro.velocity.raft.log.StoredState;
 import com.nivaro.velocity.raft.log.WriteTracker;
 import com.nivaro.velocity.raft.message.Message;
 import com.nivaro.velocity.raft.quorum.Configuration;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The state and effects that all parts of a replica share. */
 public final class ReplicaContext {
@@ -39,7 +43,15 @@ public final class ReplicaContext {
     public final long incarnation;
 
     /** The peer whose answer alone verifies this start, because the marker of a {@code Suspension} has survived. */
-    public final int suspensionPeerId;
+    public int suspensionPeerId;
+
+    /** Whether the marker says that the replica was verified, which holds unless it has run on another machine since. */
+    public boolean isMarkerUnconfirmed;
+
+    public final FileIdentity fileIdentity;
+
+    /** Identifies the current verification. It equals {@link #incarnation} until the disk turns out to be old. */
+    public long nonce;
 
     /** The monotonic time of the current call. */
     public long nowNanos;
@@ -56,6 +68,7 @@ public final class ReplicaContext {
     private Membership membership;
     private long lastSession;
     private HardState hardState;
+    private @Nullable GenerationState generations;
     private long hardStateSequence;
     private int ownerNodeId = NO_NODE;
 
@@ -77,15 +90,32 @@ public final class ReplicaContext {
         this.nowNanos = nowNanos;
         random = new SplittableRandom(new SplittableRandom(randomSeed).nextLong() + nowNanos);
         incarnation = random.nextLong();
+        nonce = incarnation;
+        fileIdentity = recovered.fileIdentity();
         writes = new WriteTracker(options.diskTimeoutNanos());
         rounds = new FreshnessRounds(options, nowNanos);
 
-        hardState = HardState.decode(recovered.hardState());
+        StoredState stored = StoredState.decode(recovered.hardState());
+        hardState = stored.hardState();
+        generations = stored.generations();
         boolean isLost = hardState.isLost() || recovered.condition() == RecoveredLog.Condition.LOST;
-        isVerified = !isLost && recovered.condition() == RecoveredLog.Condition.VERIFIED;
-        suspensionPeerId = isLost ? NO_NODE : recovered.suspensionPeerId();
-        if (suspensionPeerId == NO_NODE) {
+        boolean isMarkerVoid = isLost || (generations != null && generations.isSuspect());
+        boolean isMarkedVerified = !isMarkerVoid && recovered.condition() == RecoveredLog.Condition.VERIFIED;
+        suspensionPeerId = isMarkerVoid ? NO_NODE : recovered.suspensionPeerId();
+        isMarkerUnconfirmed = isMarkedVerified && (generations != null || host.isGenerationExchangeEnabled());
+        isVerified = isMarkedVerified && !isMarkerUnconfirmed;
+        if (!hasMarker()) {
             storage.setVerified(isVerified);
+        }
+        if (generations != null) {
+            boolean isCopied = !hasMarker()
+                    && (recovered.condition() == RecoveredLog.Condition.COPIED
+                            || generations.fileIdentity().differsFrom(fileIdentity));
+            generations = new GenerationState(
+                    generations.history(),
+                    generations.peerGenerations(),
+                    generations.isSuspect() || isCopied,
+                    fileIdentity);
         }
         long loggedEpoch = recovered.entries().isEmpty()
                 ? checkpoint.epoch()
@@ -165,7 +195,23 @@ public final class ReplicaContext {
 
     public void saveHardState(HardState state) {
         hardState = state;
-        hardStateSequence = writes.recordWrite(storage.saveHardState(state.encode()));
+        hardStateSequence = writes.recordWrite(storage.saveHardState(new StoredState(state, generations).encode()));
+    }
+
+    /** Returns null before the second feature level. */
+    public @Nullable GenerationState getGenerations() {
+        return generations;
+    }
+
+    /** Delays no vote and no campaign, unlike {@link #saveHardState}. */
+    public void saveGenerations(GenerationState state) {
+        generations = state;
+        writes.recordWrite(storage.saveHardState(new StoredState(hardState, state).encode()));
+    }
+
+    /** Returns whether this unverified start has found a marker that is level with its disk. */
+    public boolean hasMarker() {
+        return isMarkerUnconfirmed || suspensionPeerId != NO_NODE;
     }
 
     public boolean isHardStateDurable() {

@@ -9,8 +9,18 @@ import java.util.List;
  * @param hardState the bytes last passed to {@link LogStorage#saveHardState}; empty if none survived
  * @param entries consecutive entries that continue the replica's checkpoint
  * @param suspensionPeerId what the marker holds from {@link LogStorage#setSuspended}, or {@code NO_NODE}
+ * @param fileIdentity changes when the log's files are copied
  */
-public record RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition, int suspensionPeerId) {
+public record RecoveredLog(
+        byte[] hardState,
+        List<LogEntry> entries,
+        Condition condition,
+        int suspensionPeerId,
+        FileIdentity fileIdentity) {
+    public RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition, int suspensionPeerId) {
+        this(hardState, entries, condition, suspensionPeerId, FileIdentity.UNKNOWN);
+    }
+
     public RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition condition) {
         this(hardState, entries, condition, NodeAddress.NO_NODE);
     }
@@ -21,6 +31,8 @@ public record RecoveredLog(byte[] hardState, List<LogEntry> entries, Condition c
         VERIFIED,
         /** The disk is consistent, but nothing shows that it is current, as after a reboot. */
         UNVERIFIED,
+        /** As {@link #UNVERIFIED}, and the files are known to be a copy. */
+        COPIED,
         /** The disk is empty, damaged, or behind its marker: acknowledged writes may be missing. */
         LOST
     }

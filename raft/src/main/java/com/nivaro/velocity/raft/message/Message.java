@@ -4,6 +4,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.EntryBatch;
+import com.nivaro.velocity.raft.log.GenerationState;
 import com.nivaro.velocity.raft.log.LogPosition;
 
 /** A message between the replicas of a partition: a type byte, the sender's epoch, then the record's components. */
@@ -32,6 +33,11 @@ public sealed interface Message {
             case CertificateResponse.TYPE -> new CertificateResponse(epoch, reader.readLong(), reader.readLong());
             case RepairRequest.TYPE -> new RepairRequest(epoch, reader.readCounter());
             case RepairGrant.TYPE -> new RepairGrant(epoch, reader.readCounter());
+            case GenerationRequest.TYPE ->
+                new GenerationRequest(reader.readLong(), reader.readBoolean(), GenerationState.read(reader));
+            case GenerationResponse.TYPE ->
+                new GenerationResponse(
+                        reader.readLong(), reader.readBoolean(), reader.readBoolean(), GenerationState.read(reader));
             default -> throw new MalformedDataException("raft message type=%s is unknown".formatted(type));
         };
         reader.requireEnd();
@@ -203,7 +209,7 @@ public sealed interface Message {
         }
     }
 
-    /** From an unverified replica; the nonce is its incarnation, and the certificate that of its hard state. */
+    /** From an unverified replica; the nonce is that of its context, and the certificate that of its hard state. */
     record VerifyRequest(long epoch, long nonce, long certificate) implements Message {
         static final int TYPE = 6;
 
@@ -240,6 +246,12 @@ public sealed interface Message {
 
         /** The sender confirms the request's certificate. */
         public static final int CERTIFIED = 8;
+
+        /** The sender is unverified, and its disk is known to be a copy. */
+        public static final int SUSPECT = 16;
+
+        /** The sender is unverified, and a voter may yet show that its disk is an old copy. */
+        public static final int UNCOMPARED = 32;
 
         static VerifyResponse read(long epoch, ByteReader reader) {
             return new VerifyResponse(
@@ -322,6 +334,45 @@ public sealed interface Message {
         @Override
         public void write(ByteWriter writer) {
             writer.writeByte(TYPE).writeVarLong(epoch).writeVarLong(checkpointIndex);
+        }
+    }
+
+    /** Asks the receiver to store the sender's generation. Its epoch is 0, so that it deposes no owner. */
+    record GenerationRequest(long nonce, boolean isVerified, GenerationState state) implements Message {
+        static final int TYPE = 14;
+
+        @Override
+        public long epoch() {
+            return 0;
+        }
+
+        @Override
+        public void write(ByteWriter writer) {
+            state.write(writer.writeByte(TYPE)
+                    .writeVarLong(epoch())
+                    .writeLong(nonce)
+                    .writeBoolean(isVerified));
+        }
+    }
+
+    /**
+     * The sender's durable state after the {@link GenerationRequest} of {@code nonce}.
+     *
+     * @param isVouching whether the sender is a voter whose disk is verified or has a marker
+     */
+    record GenerationResponse(long nonce, boolean isVerified, boolean isVouching, GenerationState state)
+            implements Message {
+        static final int TYPE = 15;
+
+        @Override
+        public long epoch() {
+            return 0;
+        }
+
+        @Override
+        public void write(ByteWriter writer) {
+            writer.writeByte(TYPE).writeVarLong(epoch()).writeLong(nonce);
+            state.write(writer.writeBoolean(isVerified).writeBoolean(isVouching));
         }
     }
 }

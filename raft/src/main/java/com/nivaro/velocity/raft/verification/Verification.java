@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A voter needs an answer to a fresh nonce from every other voter, and a durable log at least as up to date as the best
  * reported. Any unverified disk may be an old copy, so a lost replica counts only the answers of verified peers, and its
  * own answer counts only once it has them all. A learner needs only the answer and the log of a confirmed owner, and a
- * replica that stopped in {@link Suspension} only the answer of its peer. See {@code journal/disk-verification.md} and
- * {@code journal/membership.md}.
+ * replica that stopped in {@link Suspension} only the answer of its peer. A replica whose marker says that it was verified
+ * needs only one peer that vouches for it in the {@link GenerationExchange}. At most one disk of a proof may be a known
+ * copy. See {@code journal/disk-verification.md} and {@code journal/membership.md}.
  */
 public final class Verification {
     private static final String COMMAND = "`velocity node accept-data-loss`";
@@ -32,6 +33,7 @@ public final class Verification {
 
     private final ReplicaContext context;
     private final RaftLog log;
+    private final GenerationExchange generations;
     private final Map<Integer, Peer> peers = new TreeMap<>();
 
     /** A peer that has been silent for this long is not copied from and, once data loss is accepted, not awaited. */
@@ -47,18 +49,39 @@ public final class Verification {
     private boolean isDataLossAccepted;
     private boolean isProven;
 
-    public Verification(ReplicaContext context) {
+    public Verification(ReplicaContext context, GenerationExchange generations) {
         this.context = context;
+        this.generations = generations;
         log = context.log;
         answerTimeoutNanos = 5 * context.options.electionTimeoutNanos();
     }
 
+    /** Discards the marker and every proof so far, because a peer has shown the disk to be old. */
+    public void restartProof() {
+        context.isVerified = false;
+        context.isMarkerUnconfirmed = false;
+        context.suspensionPeerId = NO_NODE;
+        context.nonce = context.random.nextLong();
+        context.storage.setVerified(false);
+        peers.clear();
+        learnerTarget = null;
+        fenceEpoch = 0;
+        retransmitNanos = context.activeNanos;
+        isDataLossAccepted &= !isProven;
+        isProven = false;
+    }
+
     public void receiveResponse(int peerId, VerifyResponse response) {
-        if (response.nonce() != context.incarnation || response.epoch() < fenceEpoch) {
+        if (response.nonce() != context.nonce || response.epoch() < fenceEpoch || !generations.hasCompared(peerId)) {
+            return;
+        }
+        if (response.hasFlag(VerifyResponse.VERIFIED) && !generations.hasStoredGeneration(peerId)) {
+            // Once verified, a rebuilt replica would vouch for any disk of that peer.
             return;
         }
         if (!context.getHardState().isLost()
-                && (response.hasFlag(VerifyResponse.CERTIFIED) || peerId == context.suspensionPeerId)) {
+                && (response.hasFlag(VerifyResponse.CERTIFIED)
+                        || (peerId == context.suspensionPeerId && generations.isVouchedBy(peerId)))) {
             isProven = true;
         }
         completedVersion = Math.max(completedVersion, response.completedVersion());
@@ -71,6 +94,9 @@ public final class Verification {
         VerifyResponse kept = peer == null ? response : peer.answer();
         boolean isReplaced = !isEvidence(kept)
                 || kept.epoch() < fenceEpoch
+                || (isEvidence(response)
+                        && kept.hasFlag(VerifyResponse.SUSPECT)
+                        && !response.hasFlag(VerifyResponse.SUSPECT))
                 || (isEvidence(response) && kept.required().isAfter(response.required()));
         peers.put(peerId, new Peer(isReplaced ? response : kept, response.last(), context.activeNanos));
     }
@@ -91,6 +117,9 @@ public final class Verification {
                         ? peer.answer().required()
                         : required;
             }
+        } else if (!context.isVerified) {
+            stateFlag = (generations.isSuspect() ? VerifyResponse.SUSPECT : 0)
+                    | (generations.hasComparedWithAllVoters() ? 0 : VerifyResponse.UNCOMPARED);
         }
         Membership membership = context.getMembership();
         return new VerifyResponse(
@@ -105,7 +134,7 @@ public final class Verification {
 
     /** Proceeds with the peers that are answering, even if acknowledged entries may be missing from all of them. */
     public void acceptDataLoss() {
-        isDataLossAccepted = true;
+        isDataLossAccepted |= !context.isVerified && !context.isMarkerUnconfirmed;
     }
 
     public void recordReachedEpoch(long epoch) {
@@ -128,7 +157,15 @@ public final class Verification {
 
     /** Advances the proof, and returns true once it is complete and durable. */
     public boolean poll() {
+        if (context.isMarkerUnconfirmed) {
+            // Its peers may be unverified too, and count its answers only once it has copied their configuration.
+            if (context.activeNanos >= Math.max(retransmitNanos, context.options.electionTimeoutNanos())) {
+                sendRequests();
+            }
+            return generations.isVouched();
+        }
         if (isProven) {
+            generations.clearSuspicion();
             return context.isHardStateDurable();
         }
         if (isDataLossAccepted) {
@@ -149,6 +186,9 @@ public final class Verification {
                         mayHaveLostEntries
                                 ? Math.max(context.getEpoch(), reachedEpoch) + Timelines.EPOCHS_PER_TIMELINE
                                 : context.getEpoch());
+                if (mayHaveLostEntries) {
+                    generations.startTimeline(context.getEpoch());
+                }
             }
         }
         if (!isProven && context.activeNanos >= retransmitNanos) {
@@ -158,6 +198,9 @@ public final class Verification {
     }
 
     public String describeProblem() {
+        if (context.isMarkerUnconfirmed) {
+            return "waiting for another verified or restarted replica to confirm that this disk is current";
+        }
         if (context.getOwnMask() == 0) {
             return context.getOwnerNodeId() == NO_NODE
                     ? "new replica: waiting for an owner"
@@ -175,7 +218,8 @@ public final class Verification {
                             + "which may lose acknowledged writes")
                     .formatted(silentIds, COMMAND);
         }
-        if (!isDataLossAccepted && (lacksEvidence() || lacksSource)) {
+        boolean isComparing = listVoterAnswers().stream().anyMatch(answer -> answer.hasFlag(VerifyResponse.UNCOMPARED));
+        if (!isDataLossAccepted && !isComparing && (lacksEvidence() || lacksSource)) {
             return ("a majority of replicas have empty or damaged disks, or unverifiable ones, so acknowledged writes may be lost; "
                             + "run %s on this node to continue from the best remaining log")
                     .formatted(COMMAND);
@@ -188,7 +232,7 @@ public final class Verification {
     private void sendRequests() {
         retransmitNanos = context.activeNanos + context.options.heartbeatNanos();
         VerifyRequest request = new VerifyRequest(
-                context.getEpoch(), context.incarnation, context.getHardState().certificate());
+                context.getEpoch(), context.nonce, context.getHardState().certificate());
         context.listPeerIds().forEach(peerId -> context.send(peerId, request));
     }
 
@@ -267,12 +311,17 @@ public final class Verification {
     }
 
     private boolean lacksEvidence() {
-        return !listVoterAnswers().stream().allMatch(this::isEvidence);
+        List<VerifyResponse> answers = listVoterAnswers();
+        long suspectCount = answers.stream()
+                        .filter(answer -> answer.hasFlag(VerifyResponse.SUSPECT))
+                        .count()
+                + (generations.isSuspect() ? 1 : 0);
+        return suspectCount > 1 || !answers.stream().allMatch(this::isEvidence);
     }
 
     private boolean isEvidence(VerifyResponse answer) {
         return context.getHardState().isLost()
                 ? answer.hasFlag(VerifyResponse.VERIFIED)
-                : !answer.hasFlag(VerifyResponse.LOST);
+                : !answer.hasFlag(VerifyResponse.LOST | VerifyResponse.UNCOMPARED);
     }
 }

@@ -12,6 +12,7 @@ import com.nivaro.velocity.raft.TestGroup;
 import com.nivaro.velocity.raft.TestNode;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.HardState;
+import com.nivaro.velocity.raft.log.StoredState;
 import com.nivaro.velocity.raft.message.Message;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -125,8 +126,7 @@ class VerificationTest {
         TestNode lostNode = group.getNode(3);
         lostNode.startWithEmptyDisk();
         // Only the answers to its nonce reach the lost node.
-        group.isMessageLost = (toNodeId, message) -> toNodeId == 3
-                && !(message instanceof Message.VerifyResponse || message instanceof Message.VerifyRequest);
+        group.isMessageLost = (toNodeId, message) -> toNodeId == 3 && !isVerificationMessage(message);
         group.runForMillis(100);
         group.getNode(2).reboot();
         group.commitValue(2);
@@ -139,8 +139,7 @@ class VerificationTest {
         Runnable oldDisk = group.getNode(1).copyDisk();
         group.isolateNode(3);
         group.commitValue(2);
-        group.isMessageLost = (_, message) ->
-                !(message instanceof Message.VerifyResponse || message instanceof Message.VerifyRequest);
+        group.isMessageLost = (_, message) -> !isVerificationMessage(message);
         group.healLinks();
         group.getNode(2).startWithEmptyDisk();
         group.runForMillis(100);
@@ -232,6 +231,14 @@ class VerificationTest {
         TestGroup group = TestGroup.startGroup();
         group.getNode(2).startWithEmptyDisk();
         group.waitUntil(() -> group.getNode(2).isMarkedVerified);
-        assertThat(HardState.decode(group.getNode(2).getHardState())).isEqualTo(new HardState(1, 2, false));
+        assertThat(StoredState.decode(group.getNode(2).getHardState()).hardState())
+                .isEqualTo(new HardState(1, 2, false));
+    }
+
+    private static boolean isVerificationMessage(Message message) {
+        return message instanceof Message.VerifyRequest
+                || message instanceof Message.VerifyResponse
+                || message instanceof Message.GenerationRequest
+                || message instanceof Message.GenerationResponse;
     }
 }

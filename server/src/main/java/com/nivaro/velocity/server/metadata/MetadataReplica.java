@@ -3,6 +3,8 @@ package com.nivaro.velocity.server.metadata;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;
@@ -23,6 +25,7 @@ final class MetadataReplica implements RaftHost {
     private final Observations observations;
     private final MetadataMessenger messenger;
     private final Consumer<MetadataState> stateConsumer;
+    private final FeatureGate featureGate;
     private long nowNanos;
     private boolean awaitsSnapshot;
     private long fetchDeadlineNanos;
@@ -38,12 +41,14 @@ final class MetadataReplica implements RaftHost {
             CommandQueue commands,
             Observations observations,
             Consumer<MetadataState> stateConsumer,
+            FeatureGate featureGate,
             long randomSeed,
             long nowNanos) {
         this.messenger = messenger;
         this.commands = commands;
         this.observations = observations;
         this.stateConsumer = stateConsumer;
+        this.featureGate = featureGate;
         this.nowNanos = nowNanos;
         raft = new RaftReplica(
                 nodeId,
@@ -114,6 +119,11 @@ final class MetadataReplica implements RaftHost {
     @Override
     public boolean isReachable(int nodeId) {
         return observations.isLive(nodeId);
+    }
+
+    @Override
+    public boolean isGenerationExchangeEnabled() {
+        return featureGate.isLevelActive(FeatureRange.SECOND_LEVEL);
     }
 
     @Override

@@ -240,6 +240,7 @@ public final class MetadataService {
                     commands,
                     observations,
                     this::adoptState,
+                    level -> level <= durableSnapshot.state().featureLevels().activeLevel(),
                     random.nextLong(),
                     nowNanos);
         }

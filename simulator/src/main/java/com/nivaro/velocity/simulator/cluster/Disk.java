@@ -100,6 +100,24 @@ public final class Disk {
         replaceFiles(backup.sequence(), backup.layout(), copyFiles(backup.files()));
     }
 
+    /**
+     * Continues a stopped node on another machine, with a copy of its files. Returns the action that puts the node, once
+     * it is stopped again, on the first machine, whose marker still matches the files that were left there.
+     */
+    public Runnable moveToOtherMachine() {
+        Backup left = new Backup(durableSequence, layout, copyFiles(files));
+        boolean[] leftVerified = markedVerified.clone();
+        int[] leftPeerIds = suspensionPeerIds.clone();
+        long leftMarkerSequence = markerSequence;
+        dropMarker();
+        return () -> {
+            replaceFiles(left.sequence(), left.layout(), left.files());
+            System.arraycopy(leftVerified, 0, markedVerified, 0, leftVerified.length);
+            System.arraycopy(leftPeerIds, 0, suspensionPeerIds, 0, leftPeerIds.length);
+            markerSequence = leftMarkerSequence;
+        };
+    }
+
     /** Empties the disk of a stopped node, which then starts with the initial map. */
     public void wipe() {
         replaceFiles(0, cluster.getMetadata().getInitialLayout(), createEmptyFiles());

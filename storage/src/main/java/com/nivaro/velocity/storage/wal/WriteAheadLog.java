@@ -21,6 +21,7 @@ public final class WriteAheadLog implements AutoCloseable {
 
     private final Map<Integer, PartitionIndex> indexes;
     private final Map<Integer, RecoveredLog> recoveredLogs;
+    private final CopyEvidence copyEvidence;
     private final MarkerFile marker;
     private final SegmentManager segments;
     private final GroupWriter writer;
@@ -39,6 +40,7 @@ public final class WriteAheadLog implements AutoCloseable {
         for (Segment segment : scan.emptySegments) {
             scan.pool.recycleSegment(segment);
         }
+        copyEvidence = CopyEvidence.inspectFiles(scan.options.directory(), scan.usedSegments);
         marker = MarkerFile.open(scan.options.markerPath());
         recoveredLogs = new ConcurrentHashMap<>(recovery.completeRecovery(marker));
         indexes = recovery.getIndexes();
@@ -75,12 +77,12 @@ public final class WriteAheadLog implements AutoCloseable {
         if (indexes.putIfAbsent(partition, new PartitionIndex(partition, 0)) != null) {
             throw new IllegalStateException("partition=%s is already in the log".formatted(partition));
         }
-        return new RecoveredLog(new byte[0], List.of(), RecoveredLog.Condition.LOST);
+        return copyEvidence.annotateLog(new RecoveredLog(new byte[0], List.of(), RecoveredLog.Condition.LOST));
     }
 
     /** Returns what recovery found for {@code partition}, once. */
     public RecoveredLog takeRecoveredLog(int partition) {
-        return requirePartition(recoveredLogs.remove(partition), partition);
+        return copyEvidence.annotateLog(requirePartition(recoveredLogs.remove(partition), partition));
     }
 
     /**
