@@ -10,13 +10,15 @@ import java.util.List;
  * @param streams by id
  * @param purgedStreamIds the streams of which retention has deleted events
  * @param awaitedAggregates those of a pending version that keep it from serving
+ * @param expiries by stream id; empty if the replica runs release 0.2.0
  */
 public record SchemaProgress(
         long version,
         List<Stream> streams,
         SchemaReadiness readiness,
         List<Integer> purgedStreamIds,
-        List<AwaitedAggregate> awaitedAggregates) {
+        List<AwaitedAggregate> awaitedAggregates,
+        List<Expiry> expiries) {
     /** The {@code completionTime} of an aggregate that time alone does not complete, or whose sources are not known yet. */
     public static final long NEVER = Long.MAX_VALUE;
 
@@ -77,18 +79,36 @@ public record SchemaProgress(
         }
     }
 
+    /**
+     * What retentions, including earlier ones, have expired of one stream at {@code asOf}.
+     *
+     * @param expiredTime the event time up to which events have expired
+     * @param earliestTime that of any event that the partition has aggregated, or {@link Long#MAX_VALUE}
+     */
+    public record Expiry(long asOf, long expiredTime, long earliestTime) {
+        static Expiry read(ByteReader reader) {
+            return new Expiry(reader.readLong(), reader.readLong(), reader.readLong());
+        }
+
+        void write(ByteWriter writer) {
+            writer.writeLong(asOf).writeLong(expiredTime).writeLong(earliestTime);
+        }
+    }
+
     public static SchemaProgress read(ByteReader reader) {
         return new SchemaProgress(
                 reader.readVarLong(),
                 reader.readList(Stream::read),
                 SchemaReadiness.read(reader),
                 reader.readList(ByteReader::readVarInt),
-                reader.readList(AwaitedAggregate::read));
+                reader.readList(AwaitedAggregate::read),
+                reader.hasRemaining() ? reader.readList(Expiry::read) : List.of());
     }
 
     public void write(ByteWriter writer) {
         readiness.write(writer.writeVarLong(version).writeList(streams, Stream::write));
         writer.writeList(purgedStreamIds, (streamId, out) -> out.writeVarLong(streamId))
-                .writeList(awaitedAggregates, AwaitedAggregate::write);
+                .writeList(awaitedAggregates, AwaitedAggregate::write)
+                .writeList(expiries, Expiry::write);
     }
 }

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.Locale;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,6 +32,17 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
                 state.getText(targetVersion, VERSION_OPTION),
                 state.getText(latest.getVersion(), VERSION_OPTION),
                 latest);
+        if (version == null
+                && !latest.isPending()
+                && latest.parseSuccessor(new SchemaSource(text, false), "rollback")
+                                .getFingerprint()
+                        == latest.getFingerprint()) {
+            System.err.printf(
+                    Locale.ROOT,
+                    "schema version %s has the present declarations; to go further back, name a version with %s%n",
+                    targetVersion,
+                    VERSION_OPTION);
+        }
         return changeSchema(client, state, new SchemaSource(text, true), "schema version " + targetVersion);
     }
 }

@@ -2,10 +2,12 @@ package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
+import com.nivaro.velocity.processor.compiler.DeclaredRetentions;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.schema.HashAggregates;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -25,6 +27,7 @@ public final class SchemaEffects {
     /** One consequence of the change. {@code risk} is null unless the operator must allow it. */
     public record Effect(String description, @Nullable SchemaRisk risk) {}
 
+    private final DeletedEvents deletedEvents;
     private final Schema before;
     private final Schema after;
     private final Set<SchemaRisk> allowedRisks;
@@ -33,6 +36,17 @@ public final class SchemaEffects {
 
     /** {@code partitions} describes the stored data. If it is empty, the worst case is assumed. */
     public SchemaEffects(Schema before, Schema after, Set<SchemaRisk> allowedRisks, List<SchemaProgress> partitions) {
+        this(before, after, allowedRisks, partitions, new DeclaredRetentions(List.of()));
+    }
+
+    /** {@code formerRetentions} has the shortest retention that each stream name has had, for the worst case. */
+    public SchemaEffects(
+            Schema before,
+            Schema after,
+            Set<SchemaRisk> allowedRisks,
+            List<SchemaProgress> partitions,
+            DeclaredRetentions formerRetentions) {
+        deletedEvents = new DeletedEvents(before, partitions, formerRetentions);
         this.before = before;
         this.after = after;
         this.allowedRisks = allowedRisks;
@@ -66,19 +80,19 @@ public final class SchemaEffects {
         return List.copyOf(effects);
     }
 
-    /** Returns the risks that the change has in the worst case, but not with the stored data. */
+    /** Returns the risks that the change may have in the worst case, but does not have with the stored data. */
     public List<SchemaRisk> listExcludedRisks() {
-        return new SchemaEffects(before, after, allowedRisks, List.of())
-                .effects.stream()
-                        .map(Effect::risk)
-                        .filter(Objects::nonNull)
-                        .filter(risk -> effects.stream().noneMatch(effect -> effect.risk == risk))
-                        .toList();
+        return Stream.of(SchemaRisk.AGGREGATE_LOSS, SchemaRisk.INCOMPLETE_AGGREGATES)
+                .filter(risk -> effects.stream().noneMatch(effect -> effect.risk == risk))
+                .toList();
     }
 
     /** Throws {@link VelocityException} if the change exceeds a limit, or has a risk that has not been allowed */
     public void requireAllowed() {
         after.getStreams().stream().flatMap(stream -> stream.keys().stream()).forEach(this::requireFewConditions);
+        after.getDeclaredStreams().stream()
+                .flatMap(stream -> stream.keys().stream())
+                .forEach(key -> HashAggregates.requireHashesKeepNames(before, key));
         String causes = effects.stream()
                 .filter(effect -> effect.risk != null && !allowedRisks.contains(effect.risk))
                 .map(effect -> "%s (%s allows it)"
@@ -110,7 +124,9 @@ public final class SchemaEffects {
             String name, AggregateDefinition aggregate, StreamDefinition stream, boolean isAwaited) {
         boolean isLifetime = aggregate.window() instanceof TimeWindow.Lifetime;
         boolean backfills = after.getSource().backfills() || (isAwaited && switchesAtOnce());
-        boolean lacksStoredEvents = exceedsRetention(aggregate, stream) && hasDeletedEvents(stream);
+        boolean lacksStoredEvents = deletedEvents.coversDeletedEvents(aggregate.window(), stream)
+                || (deletedEvents.exceedsRetention(aggregate.window(), stream)
+                        && (shortensRetention(stream) || deletedEvents.mayDeleteBeforeBackfillEnds(stream)));
         if (isLifetime && lacksStoredEvents) {
             addEffect(SchemaRisk.INCOMPLETE_AGGREGATES, "%s can never be complete: retention has deleted events", name);
         } else if (isLifetime && isAwaited && !backfills) {
@@ -140,11 +156,12 @@ public final class SchemaEffects {
                 KeyWindows.listColumns(declared.keys().get(key.index()).aggregates());
         for (AggregateDefinition aggregate : key.aggregates()) {
             if (!remaining.containsAll(Column.listColumns(aggregate)) && hasEvents(declared)) {
-                boolean isLoss = exceedsRetention(aggregate, declared);
+                boolean isLoss = deletedEvents.exceedsRetention(aggregate.window(), declared)
+                        || deletedEvents.coversDeletedEvents(aggregate.window(), declared);
                 addEffect(
                         isLoss ? SchemaRisk.AGGREGATE_LOSS : null,
                         isLoss
-                                ? "the values of %s are deleted, and no backfill can restore them: its window exceeds the retention"
+                                ? "the values of %s are deleted, and no backfill can restore them: its window exceeds the retention, or covers expired events"
                                 : "the values of %s are deleted, and a backfill can restore them",
                         qualifyName(declared, key, aggregate));
             }
@@ -209,13 +226,6 @@ public final class SchemaEffects {
         return partitions.isEmpty() || streamReports(stream.id()).anyMatch(report -> report.eventCount() > 0);
     }
 
-    private boolean hasDeletedEvents(StreamDefinition stream) {
-        return partitions.isEmpty()
-                || shortensRetention(stream)
-                || partitions.stream()
-                        .anyMatch(partition -> partition.purgedStreamIds().contains(stream.id()));
-    }
-
     private boolean isReportedIncomplete(KeyDefinition key, AggregateDefinition aggregate) {
         String streamName = before.getStreams().get(key.streamId()).name();
         return Stream.concat(
@@ -237,12 +247,6 @@ public final class SchemaEffects {
     @SuppressWarnings("AnnotateFormatMethod")
     private void addEffect(@Nullable SchemaRisk risk, String format, Object... arguments) {
         effects.add(new Effect(format.formatted(arguments), risk));
-    }
-
-    private static boolean exceedsRetention(AggregateDefinition aggregate, StreamDefinition stream) {
-        TimeWindow window = aggregate.window();
-        long edgeMillis = window instanceof TimeWindow.Sliding sliding ? sliding.resolutionMillis() - 1 : 0;
-        return stream.hasRetention() && window.getTypicalLengthMillis() > stream.retentionMillis() - edgeMillis;
     }
 
     private static String qualifyName(StreamDefinition stream, KeyDefinition key, AggregateDefinition aggregate) {

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.definition.AggregateFunction;
 import com.nivaro.velocity.processor.definition.EventFilter;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.Members;
+import com.nivaro.velocity.processor.expression.ComparisonDifferences;
 import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import java.util.ArrayList;
@@ -89,8 +90,9 @@ final class AggregateParser {
 
     private EventFilter compileFilter(YamlValue where) {
         Expression condition = new ExpressionCompiler(Members.listEventMembers(fields)).compileCondition(where);
+        boolean isLegacy = where.document().isLegacy();
         return EventFilter.create(
-                where.getText(), condition, fields, where.document().isLegacy());
+                where.getText(), condition, fields, isLegacy, !isLegacy && ComparisonDifferences.canAffect(condition));
     }
 
     private static int parseCap(@Nullable YamlValue cap) {

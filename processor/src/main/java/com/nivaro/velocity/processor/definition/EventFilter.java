@@ -12,17 +12,29 @@ import org.jspecify.annotations.Nullable;
  * @param source the CEL text. Equality is by this text, because filters with different texts have separate columns in
  *     stored window inputs.
  * @param isLegacy whether release 0.1.0 stored the filter, which then keeps selecting the events that it selected there
+ * @param usesStandardComparisons see {@link Evaluator#setUsesStandardComparisons}. It is false if an earlier release stored
+ *     the filter, or if it makes no difference. Otherwise the stored form needs the second feature level.
  */
-public record EventFilter(String source, Expression condition, boolean readsMutableField, boolean isLegacy) {
+public record EventFilter(
+        String source,
+        Expression condition,
+        boolean readsMutableField,
+        boolean isLegacy,
+        boolean usesStandardComparisons) {
     public static EventFilter create(
-            String source, Expression condition, List<FieldDefinition> fields, boolean isLegacy) {
+            String source,
+            Expression condition,
+            List<FieldDefinition> fields,
+            boolean isLegacy,
+            boolean usesStandardComparisons) {
         boolean readsMutableField = condition.listMembers(Member.Variable.EVENT).stream()
                 .anyMatch(member -> member.id() >= 0 && fields.get(member.id()).mutable());
-        return new EventFilter(source, condition, readsMutableField, isLegacy);
+        return new EventFilter(source, condition, readsMutableField, isLegacy, usesStandardComparisons);
     }
 
     /** An expression error, such as reading an absent field, counts as false. */
     public boolean matches(Evaluator event) {
+        event.setUsesStandardComparisons(usesStandardComparisons);
         return event.evaluateExpression(condition, isLegacy) != 0 && !event.hasFailed();
     }
 

@@ -20,6 +20,10 @@ import java.util.List;
 public final class SchemaCodec {
     private static final int VERSION = 1;
 
+    // The rules of a filter. Those of release 0.2.0 are 0.
+    private static final int FILTER_LEGACY = 1;
+    private static final int FILTER_STANDARD = 2;
+
     // A further kind of window, such as a year or a week from Sunday, takes a new code.
     private static final int WINDOW_SLIDING = 0;
     private static final int WINDOW_LIFETIME = 1;
@@ -63,7 +67,8 @@ public final class SchemaCodec {
         writer.writeBoolean(filter != null);
         if (filter != null) {
             filter.condition().write(writer.writeString(filter.source()));
-            writer.writeBoolean(filter.isLegacy());
+            writer.writeByte(
+                    filter.isLegacy() ? FILTER_LEGACY : filter.usesStandardComparisons() ? FILTER_STANDARD : 0);
         }
         writeWindow(aggregate.window(), writer);
         writer.writeVarLong(aggregate.cap());
@@ -74,14 +79,16 @@ public final class SchemaCodec {
         String name = reader.readString();
         AggregateFunction function = reader.readEnum(AggregateFunction.class);
         FieldDefinition field = function == AggregateFunction.COUNT ? null : FieldCodec.readReference(reader, fields);
-        EventFilter filter = reader.readBoolean()
-                ? EventFilter.create(
-                        reader.readString(),
-                        Expression.read(reader, Members.listEventMembers(fields), ValueType.BOOL),
-                        fields,
-                        reader.readBoolean())
-                : null;
+        EventFilter filter = reader.readBoolean() ? readFilter(reader, fields) : null;
         return new AggregateDefinition(name, function, field, filter, readWindow(reader), reader.readVarInt());
+    }
+
+    private static EventFilter readFilter(ByteReader reader, List<FieldDefinition> fields) {
+        String source = reader.readString();
+        Expression condition = Expression.read(reader, Members.listEventMembers(fields), ValueType.BOOL);
+        int rules = reader.readByte();
+        FieldCodec.requireValid(rules <= FILTER_STANDARD, "filter rules=" + rules);
+        return EventFilter.create(source, condition, fields, rules == FILTER_LEGACY, rules == FILTER_STANDARD);
     }
 
     private static void writeStream(StreamDefinition stream, ByteWriter writer) {

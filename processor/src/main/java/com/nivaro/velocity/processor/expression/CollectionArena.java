@@ -13,9 +13,15 @@ final class CollectionArena {
     private ValueType[] types = new ValueType[64];
     private long[] values = new long[64];
     private int size;
+    private boolean usesStandardComparisons;
 
     CollectionArena(StringArena strings) {
         this.strings = strings;
+    }
+
+    /** See {@link Evaluator#setUsesStandardComparisons}. */
+    void setUsesStandardComparisons(boolean isEnabled) {
+        usesStandardComparisons = isEnabled;
     }
 
     void clear() {
@@ -85,7 +91,7 @@ final class CollectionArena {
     /** Compares values of any types. Numbers of different types can be equal. */
     boolean areEqual(ValueType leftType, long left, ValueType rightType, long right) {
         if (leftType.isNumber() && rightType.isNumber()) {
-            return Numbers.compareNumbers(leftType, left, rightType, right) == 0;
+            return Numbers.compareNumbers(leftType, left, rightType, right, usesStandardComparisons) == 0;
         }
         if (leftType != rightType) {
             return false;

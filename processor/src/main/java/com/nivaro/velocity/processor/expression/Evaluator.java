@@ -18,6 +18,7 @@ public final class Evaluator {
     private final StringArena strings = new StringArena();
     private final CollectionArena collections = new CollectionArena(strings);
     private boolean isLegacy;
+    private boolean usesStandardComparisons;
     private int failureBits;
 
     /** Whether the last result of {@link #evaluateBound} is only a lower bound. */
@@ -41,6 +42,15 @@ public final class Evaluator {
         return evaluate(expression.root);
     }
 
+    /**
+     * Selects the rules of the next evaluations. Without them, as up to release 0.2.0, the double -0.0 is less than the
+     * integer 0, strings are ordered by UTF-16 unit, and the cost of a string is that of the longest with its name.
+     */
+    public void setUsesStandardComparisons(boolean isEnabled) {
+        usesStandardComparisons = isEnabled;
+        collections.setUsesStandardComparisons(isEnabled);
+    }
+
     public boolean hasFailed() {
         return failureBits != 0;
     }
@@ -61,7 +71,8 @@ public final class Evaluator {
      */
     public boolean exceedsCostLimit(Expression expression) {
         long characterCount = 0;
-        for (Member[] namesakes : expression.stringMentions) {
+        for (Member[] namesakes :
+                usesStandardComparisons ? expression.exactStringMentions : expression.stringMentions) {
             int longestLength = 0;
             for (Member member : namesakes) {
                 if (values.loadMember(member) == Presence.EXACT) {
@@ -155,9 +166,11 @@ public final class Evaluator {
         ValueType type = leftOperand.type;
         int order;
         if (type.isNumber() && rightOperand.type.isNumber()) {
-            order = Numbers.compareNumbers(type, left, rightOperand.type, right);
+            order = Numbers.compareNumbers(type, left, rightOperand.type, right, usesStandardComparisons);
         } else if (opcode == Opcode.EQUALS) {
             return toNumber(collections.areEqual(type, left, rightOperand.type, right));
+        } else if (type == ValueType.STRING && usesStandardComparisons) {
+            order = strings.compareCodePoints(left, right);
         } else {
             order = type.hasCharacters() ? strings.compareStrings(left, right) : Long.compare(left, right);
         }

@@ -18,6 +18,9 @@ public final class Expression {
     /** For each mention of a string member, the string members of all variables that have its name. */
     final Member[][] stringMentions;
 
+    /** For each mention of a string member, that member alone. */
+    final Member[][] exactStringMentions;
+
     private final List<Member> readMembers;
     private final byte[] encoding;
 
@@ -27,6 +30,10 @@ public final class Expression {
         List<Instruction> accesses =
                 root.listInstructions().stream().filter(Instruction::hasMember).toList();
         readMembers = accesses.stream().map(Instruction::getMember).distinct().toList();
+        exactStringMentions = accesses.stream()
+                .filter(access -> access.type == ValueType.STRING)
+                .map(access -> new Member[] {access.getMember()})
+                .toArray(Member[][]::new);
         stringMentions = accesses.stream()
                 .filter(access -> access.type == ValueType.STRING)
                 .map(access -> members.stream()

@@ -55,11 +55,12 @@ final class Numbers {
     }
 
     /** Returns -1, 0, 1 or {@link #UNORDERED}. As in CEL, an integer is rounded if it is compared with a double. */
-    static int compareNumbers(ValueType leftType, long left, ValueType rightType, long right) {
+    static int compareNumbers(
+            ValueType leftType, long left, ValueType rightType, long right, boolean usesStandardComparisons) {
         if (leftType == ValueType.DOUBLE || rightType == ValueType.DOUBLE) {
             double leftDouble = toDouble(leftType, left);
             double rightDouble = toDouble(rightType, right);
-            if (leftType != rightType) {
+            if (leftType != rightType && !usesStandardComparisons) {
                 return Double.compare(leftDouble, rightDouble);
             }
             return leftDouble < rightDouble

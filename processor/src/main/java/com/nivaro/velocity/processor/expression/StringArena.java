@@ -12,6 +12,9 @@ final class StringArena {
     private char[] characters = new char[256];
     private int size;
 
+    /** By the length of a prefix of the searched part: that of its longest proper prefix that is also its suffix. */
+    private int[] borderLengths = {};
+
     void clear() {
         size = 0;
     }
@@ -64,13 +67,37 @@ final class StringArena {
                 && compareStrings(Ranges.createRange(Ranges.getStart(whole) + index, length), part) == 0;
     }
 
+    /** Uses the Knuth-Morris-Pratt search, which takes linear time for any strings. */
     boolean containsPart(long whole, long part) {
-        for (int index = Ranges.getLength(whole) - Ranges.getLength(part); index >= 0; index--) {
-            if (matchesAt(whole, index, part)) {
-                return true;
-            }
+        int partStart = Ranges.getStart(part);
+        int partLength = Ranges.getLength(part);
+        if (borderLengths.length <= partLength) {
+            borderLengths = new int[2 * partLength + 1];
         }
-        return false;
+        for (int length = 2; length <= partLength; length++) {
+            borderLengths[length] =
+                    extendMatch(partStart, borderLengths[length - 1], characters[partStart + length - 1]);
+        }
+        int matchLength = 0;
+        for (int index = Ranges.getStart(whole); index < Ranges.getEnd(whole) && matchLength < partLength; index++) {
+            matchLength = extendMatch(partStart, matchLength, characters[index]);
+        }
+        return matchLength == partLength;
+    }
+
+    /** Like {@link #compareStrings}, in the order of code points instead of UTF-16 units. */
+    int compareCodePoints(long left, long right) {
+        int index = Arrays.mismatch(
+                characters,
+                Ranges.getStart(left),
+                Ranges.getEnd(left),
+                characters,
+                Ranges.getStart(right),
+                Ranges.getEnd(right));
+        if (index < 0 || index == Math.min(Ranges.getLength(left), Ranges.getLength(right))) {
+            return Ranges.getLength(left) - Ranges.getLength(right);
+        }
+        return getCodePointRank(getCharacter(left, index)) - getCodePointRank(getCharacter(right, index));
     }
 
     int countCodePoints(long string) {
@@ -83,6 +110,19 @@ final class StringArena {
 
     String createString(long string) {
         return new String(characters, Ranges.getStart(string), Ranges.getLength(string));
+    }
+
+    private int extendMatch(int partStart, int matchLength, char character) {
+        int length = matchLength;
+        while (length > 0 && characters[partStart + length] != character) {
+            length = borderLengths[length];
+        }
+        return characters[partStart + length] == character ? length + 1 : 0;
+    }
+
+    /** A surrogate is part of a code point above all other units. */
+    private static int getCodePointRank(char unit) {
+        return Character.isSurrogate(unit) ? unit + Character.MIN_SUPPLEMENTARY_CODE_POINT : unit;
     }
 
     private int reserveCharacters(int count) {

@@ -43,7 +43,13 @@ public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon hori
                                 .filter(stream -> hasDeletedEvents(stream, asOf))
                                 .map(StreamDefinition::id)
                                 .toList(),
-                        listAwaitedAggregates(asOf))
+                        listAwaitedAggregates(asOf),
+                        schema.getStreams().stream()
+                                .map(stream -> new SchemaProgress.Expiry(
+                                        asOf,
+                                        horizon.getExpiredTime(stream, asOf),
+                                        windows.getStatistics(stream.id()).getEarliestTime()))
+                                .toList())
                 .write(answer);
     }
 

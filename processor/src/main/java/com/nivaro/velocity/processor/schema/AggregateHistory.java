@@ -17,7 +17,8 @@ import java.util.function.Function;
 
 /**
  * The aggregates that each key has computed over time. The layout of checkpoints and deltas follows from it, and it is
- * all that a partition needs of the versions before the latest. A revision that changes no aggregate adds nothing.
+ * all that a partition needs of the versions before the latest. A revision that changes no aggregate adds nothing,
+ * unless it renames one that returns strings: {@link HashAggregates} needs those names.
  */
 public record AggregateHistory(List<Entry> entries) {
     static final AggregateHistory EMPTY = new AggregateHistory(List.of());
@@ -68,6 +69,7 @@ public record AggregateHistory(List<Entry> entries) {
                 List<AggregateDefinition> aggregates = aggregatesByKey.apply(key);
                 if (findLatest(entries, stream.id(), key.index())
                         .filter(latest -> describeSet(latest.aggregates).equals(describeSet(aggregates)))
+                        .filter(latest -> listTextNames(latest.aggregates).containsAll(listTextNames(aggregates)))
                         .isEmpty()) {
                     nextEntries.add(new Entry(revision, stream.id(), key.index(), isInitial, aggregates, List.of()));
                 }
@@ -97,12 +99,17 @@ public record AggregateHistory(List<Entry> entries) {
         writer.writeVarLong(entries.size());
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
-            List<Computation> previous = findLatest(entries.subList(0, index), entry.streamId, entry.keyIndex)
-                    .map(latest -> Computation.describeAggregates(latest.aggregates))
+            List<AggregateDefinition> previous = findLatest(entries.subList(0, index), entry.streamId, entry.keyIndex)
+                    .map(Entry::aggregates)
                     .orElse(List.of());
+            List<Computation> computations = Computation.describeAggregates(previous);
             writer.writeVarLong(entry.revision).writeVarLong(entry.streamId).writeVarLong(entry.keyIndex);
             writer.writeBoolean(entry.isInitial).writeList(entry.aggregates, (aggregate, out) -> {
-                int previousIndex = previous.indexOf(Computation.describeAggregate(aggregate));
+                int sameIndex = computations.indexOf(Computation.describeAggregate(aggregate));
+                boolean needsName = sameIndex >= 0
+                        && HashAggregates.returnsText(aggregate)
+                        && !previous.get(sameIndex).name().equals(aggregate.name());
+                int previousIndex = needsName ? -1 : sameIndex;
                 out.writeVarLong(previousIndex + 1L);
                 if (previousIndex < 0) {
                     SchemaCodec.writeAggregate(aggregate, out);
@@ -149,6 +156,13 @@ public record AggregateHistory(List<Entry> entries) {
                 .allMatch(key -> findLatest(entries, key.streamId(), key.index())
                         .filter(latest -> describeSet(latest.aggregates).containsAll(describeSet(key.aggregates())))
                         .isPresent());
+    }
+
+    private static List<String> listTextNames(List<AggregateDefinition> aggregates) {
+        return aggregates.stream()
+                .filter(HashAggregates::returnsText)
+                .map(AggregateDefinition::name)
+                .toList();
     }
 
     private static Set<Computation> describeSet(List<AggregateDefinition> aggregates) {

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,47 @@ class SchemaEffectsTest {
                         .filter(Objects::nonNull)
                         .map(SchemaRisk::name))
                 .containsExactlyElementsOf(expectedRisk.equals("NONE") ? List.of() : List.of(expectedRisk));
+    }
+
+    /** The retention has deleted an event, up to a time 2 h before it is replaced by {@code retention}. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            ''             | lifetime | 1h       | AGGREGATE_LOSS
+            ''             | 5h       | 1h       | AGGREGATE_LOSS
+            'retention: 9h'| 5h       | 1h       | AGGREGATE_LOSS
+            ''             | 2h       | 1h       | NONE
+            'retention: 9h'| 2h       | 1h       | NONE
+            ''             | 1h       | lifetime | INCOMPLETE_AGGREGATES
+            """)
+    void namesTheRiskOfEventsThatAnEarlierRetentionHasDeleted(
+            String retention, String oldWindow, String newWindow, String expectedRisk) {
+        String template = TEMPLATE.replace("retention: 2h", retention);
+        Schema first = Schema.parse(TEMPLATE.formatted(oldWindow), "first.yaml");
+        Schema before = first.parseSuccessor(new SchemaSource(template.formatted(oldWindow), false), "old.yaml");
+        Schema after = before.parseSuccessor(new SchemaSource(template.formatted(newWindow), true), "new.yaml");
+        try (TestReplica replica = new TestReplica(first, 0, 1, 1)) {
+            replica.executeWrite(
+                    FrameType.APPEND, new Requests(first, 0).encodeAppend("e", "c", TIME, Map.of("amount", 1)), TIME);
+            long asOf = TIME + 3 * 3_600_000;
+            ByteWriter entry = TestReplica.beginEntry(asOf);
+            replica.getState().writeSchemaCommand(before, entry);
+            replica.applyEntry(entry, null);
+            SchemaProgress progress =
+                    SchemaProgress.read(replica.executeRead(FrameType.READ_SCHEMA_PROGRESS, new byte[0], asOf));
+
+            assertThat(new SchemaEffects(before, after, Set.of(), List.of(progress))
+                            .getEffects().stream()
+                                    .map(SchemaEffects.Effect::risk)
+                                    .filter(Objects::nonNull)
+                                    .map(SchemaRisk::name))
+                    .containsExactlyElementsOf(expectedRisk.equals("NONE") ? List.of() : List.of(expectedRisk));
+        }
+    }
+
+    @Test
+    void refusesALifetimeAggregateIfAnEventExpiresBeforeItsBackfillCanEnd() {
+        assertThatThrownBy(describeEffects("1h", "lifetime", true, 119)::requireAllowed)
+                .hasMessageContaining("can never be complete");
     }
 
     @Test

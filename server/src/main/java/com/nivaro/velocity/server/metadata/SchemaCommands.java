@@ -1,7 +1,9 @@
 package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.processor.change.SchemaEffects;
+import com.nivaro.velocity.processor.compiler.DeclaredRetentions;
 import com.nivaro.velocity.processor.compiler.SchemaException;
+import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LossCounts;
@@ -11,6 +13,7 @@ import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -41,7 +44,12 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal("the change is based on schema version=%s, but the cluster has version=%s; run it again"
                     .formatted(baseVersion, sources.size()));
         }
-        Schema next = compileVersion(resolveLatest(state), command);
+        Schema next = compileVersion(resolveLatest(state), command, sources);
+        if (state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL && hasFilterOfSecondLevel(next)) {
+            throw createRefusal(
+                    command.sourceName()
+                            + ": a new filter that uses doubles or orders strings beyond U+D7FF needs `velocity upgrade finalize` first");
+        }
         return storeRevision(state, next);
     }
 
@@ -80,7 +88,7 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
         return state.withSchemas(sources);
     }
 
-    private Schema compileVersion(Schema latest, MetadataCommand.ApplySchema command) {
+    private Schema compileVersion(Schema latest, MetadataCommand.ApplySchema command, List<SchemaSource> sources) {
         Schema next;
         try {
             next = latest.parseSuccessor(command.source(), command.sourceName());
@@ -93,8 +101,17 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal(
                     command.sourceName() + ": sensitive: true needs a cluster that was created with secret_file");
         }
-        new SchemaEffects(latest, next, command.allowedRisks(), List.of()).requireAllowed();
+        new SchemaEffects(latest, next, command.allowedRisks(), List.of(), new DeclaredRetentions(sources))
+                .requireAllowed();
         return next.isPending() && command.allowedRisks().contains(SchemaRisk.REFUSALS) ? next.completeSwitch() : next;
+    }
+
+    private static boolean hasFilterOfSecondLevel(Schema schema) {
+        return schema.getDeclaredStreams().stream()
+                .flatMap(stream -> stream.keys().stream())
+                .flatMap(key -> key.aggregates().stream())
+                .map(AggregateDefinition::filter)
+                .anyMatch(filter -> filter != null && filter.usesStandardComparisons());
     }
 
     /** A new partition starts at version 1, which therefore stays whole. */

@@ -95,7 +95,7 @@ public final class NodeSecurity implements AutoCloseable {
         return secret == null
                 ? List.of()
                 : schema.getStreams().stream()
-                        .map(stream -> StreamHashings.describeHashing(stream, secret, caller.principal()))
+                        .map(stream -> StreamHashings.describeHashing(schema, stream, secret, caller.principal()))
                         .toList();
     }
 

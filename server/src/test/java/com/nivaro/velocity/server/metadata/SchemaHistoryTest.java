@@ -16,6 +16,7 @@ import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
+import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -56,6 +57,26 @@ class SchemaHistoryTest {
         addVersion(edited, SchemaRisk.AGGREGATE_LOSS, SchemaRisk.REFUSALS);
         assertThatThrownBy(() -> addVersion(TEXT, SchemaRisk.AGGREGATE_LOSS))
                 .hasMessageContainingAll("can never be complete", "--allow-incomplete-aggregates");
+    }
+
+    @Test
+    void assumesThatARemovedRetentionHasDeletedEvents() {
+        String permanent = TEXT.replace("retention: 1d", "");
+        addVersion(permanent);
+
+        assertThatThrownBy(() -> addVersion(permanent.replace("lifetime", "1h")))
+                .hasMessageContaining("--allow-aggregate-loss");
+    }
+
+    @Test
+    void refusesAFilterThatRelease020CannotReadUntilTheUpgradeIsFinalized() {
+        String text = TEXT.replace("1000s", "1000s, where: 'double(event.amount) >= 0'");
+        MetadataState finalized = state;
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        assertThatThrownBy(() -> addVersion(text)).hasMessageContaining("upgrade finalize");
+
+        state = finalized;
+        assertThat(addVersion(text).getVersion()).isEqualTo(2);
     }
 
     @Test

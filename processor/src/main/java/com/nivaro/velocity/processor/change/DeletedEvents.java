@@ -1,0 +1,61 @@
+package com.nivaro.velocity.processor.change;
+
+import com.nivaro.velocity.processor.compiler.DeclaredRetentions;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.SchemaProgress;
+import java.util.List;
+
+/**
+ * Tells whether a backfill can find all events of a window. Each method takes a stream as the next version declares it.
+ *
+ * @param partitions the stored data; if it is empty, the worst case is assumed
+ * @param formerRetentions for that case, the shortest retention that each stream name has had
+ */
+record DeletedEvents(Schema before, List<SchemaProgress> partitions, DeclaredRetentions formerRetentions) {
+    /** The time that is allowed for a backfill: this, and 1 ms per event of a partition. */
+    private static final long MIN_BACKFILL_MILLIS = 120_000;
+
+    /** The retention that serves counts too, because it deletes events until the switch. */
+    boolean exceedsRetention(TimeWindow window, StreamDefinition declared) {
+        return exceedsMillis(window, declared.retentionMillis())
+                || exceedsMillis(window, before.getStreams().get(declared.id()).retentionMillis());
+    }
+
+    /** Returns whether {@code window} covers a time up to which any retention has deleted events. */
+    boolean coversDeletedEvents(TimeWindow window, StreamDefinition declared) {
+        if (partitions.isEmpty()) {
+            return exceedsMillis(window, formerRetentions.findShortestMillis(declared.name()));
+        }
+        return partitions.stream()
+                .filter(partition -> partition.purgedStreamIds().contains(declared.id()))
+                .anyMatch(partition -> {
+                    if (declared.id() >= partition.expiries().size()) {
+                        return true;
+                    }
+                    SchemaProgress.Expiry expiry = partition.expiries().get(declared.id());
+                    return window.getCutoff(expiry.asOf()) < expiry.expiredTime();
+                });
+    }
+
+    boolean mayDeleteBeforeBackfillEnds(StreamDefinition declared) {
+        int streamId = declared.id();
+        return partitions.isEmpty()
+                || partitions.stream().anyMatch(partition -> {
+                    if (streamId >= partition.expiries().size()) {
+                        return partition.purgedStreamIds().contains(streamId);
+                    }
+                    SchemaProgress.Expiry expiry = partition.expiries().get(streamId);
+                    long backfillMillis = MIN_BACKFILL_MILLIS
+                            + partition.streams().get(streamId).eventCount();
+                    return expiry.earliestTime() <= expiry.expiredTime() + backfillMillis;
+                });
+    }
+
+    private static boolean exceedsMillis(TimeWindow window, long retentionMillis) {
+        long edgeMillis = window instanceof TimeWindow.Sliding sliding ? sliding.resolutionMillis() - 1 : 0;
+        return retentionMillis != StreamDefinition.NO_RETENTION
+                && window.getTypicalLengthMillis() > retentionMillis - edgeMillis;
+    }
+}
