@@ -7,6 +7,7 @@ import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.engine.forwarding.ForwardedWriteReceiver;
 import com.nivaro.velocity.engine.forwarding.WriteForwarder;
 import com.nivaro.velocity.engine.request.Request;
+import com.nivaro.velocity.engine.write.HorizonLag;
 import com.nivaro.velocity.engine.write.Owner;
 import com.nivaro.velocity.engine.write.WriteAdmission;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -26,12 +27,14 @@ final class ReplicaWrites {
     private final WriteAdmission admission;
     private final WriteForwarder forwarder;
     private final ForwardedWriteReceiver forwardedWriteReceiver;
+    private final HorizonLag horizonLag;
     private @Nullable Owner owner;
 
     ReplicaWrites(ShardContext context, int partition, RaftReplica raft, ReplicaState replicaState) {
         this.context = context;
         this.raft = raft;
         this.replicaState = replicaState;
+        horizonLag = new HorizonLag(context.clock());
         admission = new WriteAdmission(context, raft, replicaState, () -> owner);
         forwarder = new WriteForwarder(context, partition, raft);
         forwardedWriteReceiver =
@@ -80,6 +83,8 @@ final class ReplicaWrites {
     /** Acts on the role and the applied entries, after replication is polled. Returns the next deadline. */
     long poll(long nowNanos) {
         long deadline = forwarder.poll(nowNanos);
+        horizonLag.update(
+                replicaState.getState().getTimeSteps(), replicaState.getState().getLogTime());
         if (owner == null && raft.canPropose() && context.clock().isKnown()) {
             owner = new Owner(
                     context,
@@ -87,6 +92,7 @@ final class ReplicaWrites {
                     replicaState.getState(),
                     replicaState.getStorage(),
                     replicaState.getCheckpointer(),
+                    horizonLag,
                     nowNanos);
         }
         if (owner != null) {

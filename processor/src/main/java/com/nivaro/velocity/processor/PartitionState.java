@@ -180,6 +180,10 @@ public final class PartitionState implements AutoCloseable {
         new TimeSteps(components).writeCommand(time, entry);
     }
 
+    public TimeSteps getTimeSteps() {
+        return new TimeSteps(components);
+    }
+
     /** Returns the time from which no aggregate lacks events because log time was set back. */
     public long getRewindCompletionTime() {
         return new TimeSteps(components).getCompletionTime();

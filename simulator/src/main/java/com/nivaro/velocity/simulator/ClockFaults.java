@@ -1,5 +1,6 @@
 package com.nivaro.velocity.simulator;
 
+import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedClock;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.ClockTolerance;
@@ -12,9 +13,6 @@ final class ClockFaults {
     private static final long[] STEPS_MILLIS = {500, -500, 5_000, -5_000, DAY_MILLIS, -DAY_MILLIS};
     private static final double[] RATES = {0, 0, 0.5, 0.9, 1.1, 2, 100};
 
-    /** A node's timers wait until its monotonic clock has made up for a backward step. */
-    private static final long MAX_BACKWARD_MONOTONIC_STEP_MILLIS = 500;
-
     private static final long MAX_EXTRAPOLATION_MILLIS = 100;
 
     /** A node compares its monotonic clock with its wall clock, whose resolution is 1 ms. */
@@ -22,9 +20,8 @@ final class ClockFaults {
 
     private final SimulatedNode node;
     private final SplittableRandom random;
-    private boolean hadFault;
-    private boolean hadSlowWallClock;
-    private boolean hadSlowMonotonicClock;
+    private long firstFaultNanos = ClockTolerance.NEVER;
+    private long firstLossNanos = ClockTolerance.NEVER;
     private boolean hadMonotonicFault;
 
     ClockFaults(SimulatedNode node, SplittableRandom random) {
@@ -35,18 +32,14 @@ final class ClockFaults {
     /** Sets the wall clock a day off for good. */
     void offsetWallClock() {
         boolean isSlow = random.nextBoolean();
-        hadFault = true;
-        hadSlowWallClock |= isSlow;
+        recordFault(isSlow);
         node.setClockOffsetMillis(isSlow ? -DAY_MILLIS : DAY_MILLIS);
     }
 
     /** Returns the action that corrects the wall clock. */
     Runnable stepClocks() {
         long millis = STEPS_MILLIS[random.nextInt(STEPS_MILLIS.length)];
-        for (SimulatedClock clock : pickClocks(millis < 0)) {
-            boolean isMonotonic = clock.equals(node.getMonotonicClock());
-            clock.stepByMillis(isMonotonic ? Math.max(millis, -MAX_BACKWARD_MONOTONIC_STEP_MILLIS) : millis);
-        }
+        pickClocks(millis < 0).forEach(clock -> clock.stepByMillis(millis));
         return this::correctClocks;
     }
 
@@ -62,17 +55,27 @@ final class ClockFaults {
         node.getMonotonicClock().setRate(1);
     }
 
-    /** A node whose two clocks lose time together cannot measure its staleness. */
+    /** Must follow {@link #resetRates}. */
     ClockTolerance getTolerance() {
-        if (!hadFault) {
-            return ClockTolerance.NONE;
-        }
-        long stalenessErrorMillis = hadSlowWallClock ? DAY_MILLIS : UNDETECTED_LOSS_MILLIS;
         return new ClockTolerance(
-                hadSlowWallClock,
+                firstFaultNanos,
+                firstLossNanos,
                 hadMonotonicFault ? MAX_EXTRAPOLATION_MILLIS : 0,
                 node.getId(),
-                hadSlowMonotonicClock ? stalenessErrorMillis : 0);
+                this::computeUndetectableLossNanos);
+    }
+
+    /** A node that hears no peer cannot measure the time that its two clocks lose together. */
+    private long computeUndetectableLossNanos(long fromNanos, long toNanos) {
+        return Math.min(
+                node.getMonotonicClock().getLostNanos(fromNanos, toNanos),
+                node.getWallClock().getLostNanos(fromNanos, toNanos) + UNDETECTED_LOSS_MILLIS * Scheduler.MILLISECOND);
+    }
+
+    private void recordFault(boolean isSlow) {
+        long nowNanos = node.getWallClock().getTrueNanos();
+        firstFaultNanos = Math.min(firstFaultNanos, nowNanos);
+        firstLossNanos = isSlow ? Math.min(firstLossNanos, nowNanos) : firstLossNanos;
     }
 
     private void correctClocks() {
@@ -88,10 +91,8 @@ final class ClockFaults {
             case 1 -> List.of(node.getMonotonicClock());
             default -> List.of(node.getWallClock(), node.getMonotonicClock());
         };
-        hadFault = true;
+        recordFault(isSlow);
         hadMonotonicFault |= clocks.contains(node.getMonotonicClock());
-        hadSlowWallClock |= isSlow && clocks.contains(node.getWallClock());
-        hadSlowMonotonicClock |= isSlow && clocks.contains(node.getMonotonicClock());
         return clocks;
     }
 }

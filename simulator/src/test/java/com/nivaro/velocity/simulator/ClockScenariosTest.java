@@ -13,6 +13,7 @@ import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -57,7 +58,11 @@ class ClockScenariosTest {
         assertThat(readCard(1).aggregates().isTimeUncertain()).isTrue();
         assertRefusedForTime(scenario.createCharge(5));
         if (errorMillis > 0) {
-            assertThat(scenario.append(createTimedCharge()).values()).containsExactly(1L, 5L, 2L, 10L);
+            Append charge = createTimedCharge();
+            Appended answer = (Appended) scenario.sendOnce(charge, 3 - scenario.getOwnerId(0));
+            assertThat(answer.values()).containsExactly(1L, 5L, 2L, 10L);
+            assertThat(answer.aggregates().isTimeUncertain()).isTrue();
+            assertThat(scenario.append(charge).aggregates().isTimeUncertain()).isTrue();
         } else {
             assertRefusedForTime(createTimedCharge());
         }
@@ -86,12 +91,99 @@ class ClockScenariosTest {
         auditHistory();
     }
 
+    @ParameterizedTest
+    @ValueSource(longs = {0, 400})
+    void disputesAStepOfAllClocksAndLosesNothing(long intervalMillis) {
+        scenario.append(scenario.createCharge(5));
+        for (SimulatedNode node : scenario.cluster.getNodes()) {
+            node.setClockOffsetMillis(DAY_MILLIS);
+            scenario.runForMillis(intervalMillis);
+        }
+        scenario.runForMillis(1_000);
+        restartNode(2);
+        scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(DAY_MILLIS - 10_000));
+        scenario.runForMillis(1_000);
+
+        assertThat(scenario.append(createTimedCharge()).aggregates().isTimeUncertain())
+                .isTrue();
+        assertRefusedForTime(scenario.createCharge(5));
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            assertThat(readCard(nodeId).values()).containsExactly(1L, 5L, 2L, 10L);
+            assertThat(readCard(nodeId).aggregates().isTimeUncertain()).isTrue();
+        }
+        assertThat(listProblems()).anyMatch(problem -> problem.contains("clocks have stepped ahead"));
+
+        scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(0));
+        scenario.runForMillis(500);
+        auditHistory();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void followsAStepOfAllClocksAfterTheDisputeOrTwoRestarts(boolean restartsNodes) {
+        scenario.runForMillis(200);
+        scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(2_500));
+        scenario.runForMillis(restartsNodes ? 1_000 : 48_000);
+        assertThat(readCard(1).aggregates().isTimeUncertain()).isTrue();
+        if (restartsNodes) {
+            restartNode(2);
+            restartNode(3);
+        }
+        scenario.runForMillis(3_000);
+
+        for (int nodeId = 1; nodeId <= 3; nodeId++) {
+            assertThat(readCard(nodeId).aggregates().isTimeUncertain()).isFalse();
+            assertThat(readCard(nodeId).header().asOf()).isGreaterThan(getTrueMillis() + 2_000);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptsAtOnceTheCorrectionOfSlowClocksThatAnotherZoneConfirms(boolean isZoneDown) {
+        scenario.runForMillis(200);
+        if (isZoneDown) {
+            getNode(3).kill();
+        }
+        getNode(2).setClockOffsetMillis(-DAY_MILLIS);
+        getNode(3).setClockOffsetMillis(-DAY_MILLIS);
+        scenario.runForMillis(2_000);
+        scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(0));
+        scenario.runForMillis(500);
+
+        assertThat(scenario.sendOnce(scenario.createCharge(5), 1)).isInstanceOf(Appended.class);
+        assertThat(readCard(2).aggregates().isTimeUncertain()).isFalse();
+    }
+
+    @Test
+    void labelsTheStaleReadsOfACutOffReplicaWhoseLogTimeIsAhead() {
+        restartWithClockOffset(DAY_MILLIS);
+        scenario.append(createTimedCharge());
+        getNode(1).setClockOffsetMillis(0);
+        getNode(2).setClockOffsetMillis(0);
+        scenario.runForMillis(1_000);
+        scenario.network.isolateNode(2);
+        scenario.runForMillis(2_000);
+
+        ReadAggregates read = new ReadAggregates(false, scenario.findKey(0), new Bounds(60_000, List.of()));
+        assertThat(scenario.read(read, 2).aggregates().isTimeUncertain()).isTrue();
+    }
+
+    @Test
+    void answersAsOfTheTrueTimeWhileBothClocksOfANodeAreStopped() {
+        scenario.runForMillis(200);
+        getNode(1).getWallClock().setRate(0);
+        getNode(1).getMonotonicClock().setRate(0);
+        scenario.append(scenario.createCharge(5));
+        scenario.runForMillis(8_000);
+
+        assertThat(readCard(1).header().asOf()).isGreaterThan(getTrueMillis() - 1_000);
+    }
+
     @Test
     void reportsAndRepairsALogTimeThatIsAhead() {
         scenario.append(scenario.createCharge(5));
         long lostMillis = getTrueMillis();
-        scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(DAY_MILLIS));
-        scenario.runForMillis(200);
+        restartWithClockOffset(DAY_MILLIS);
         assertThat(scenario.append(createTimedCharge()).values()).containsOnly(0L);
         scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
         getNode(1).setClockOffsetMillis(0);
@@ -155,16 +247,51 @@ class ClockScenariosTest {
     }
 
     @Test
-    void refusesReadsAtOnceAfterTheMonotonicClockStepsBack() {
+    void keepsServingAndElectingAfterMonotonicClocksStepBack() {
+        getNode(2).getMonotonicClock().stepByMillis(-DAY_MILLIS);
         getNode(3).getMonotonicClock().stepByMillis(-DAY_MILLIS);
-
         assertThat(scenario.sendOnce(new ReadAggregates(false, scenario.findKey(0), Bounds.LINEARIZABLE), 3))
-                .isInstanceOfSatisfying(
-                        Refusal.class, refusal -> assertThat(refusal.message()).contains("restart the node"));
+                .isInstanceOf(Aggregates.class);
+
+        getNode(1).cutPower();
+        assertThat(scenario.append(scenario.createCharge(5)).values()).containsExactly(1L, 5L, 1L, 5L);
+    }
+
+    @Test
+    void servesNoStaleReadAfterASuspensionThatAPeersClockShows() {
+        scenario.runForMillis(200);
+        getNode(3).setPaused(true);
+        getNode(3).getWallClock().setRate(0);
+        getNode(3).getMonotonicClock().setRate(0);
+        scenario.append(scenario.createCharge(5));
+        scenario.runForMillis(300);
+        // The node still reads what its peers sent during the suspension.
+        scenario.network.isolateNode(3);
+        getNode(3).getWallClock().setRate(1);
+        getNode(3).getMonotonicClock().setRate(1);
+        getNode(3).setPaused(false);
+        scenario.runForMillis(1);
+
+        ReadAggregates read = new ReadAggregates(false, scenario.findKey(0), new Bounds(200, List.of()));
+        assertThat(scenario.sendOnce(read, 3)).isInstanceOf(Refusal.class);
     }
 
     private void auditHistory() {
-        scenario.simulation.auditHistory(new ClockTolerance(true, 0, 2, 0));
+        scenario.simulation.auditHistory(new ClockTolerance(0, 0, 0, 2, (_, _) -> 0));
+    }
+
+    private void restartNode(int nodeId) {
+        getNode(nodeId).kill();
+        getNode(nodeId).start();
+        scenario.runForMillis(1_000);
+    }
+
+    /** No monotonic clock shows a step that happens while all nodes are down. */
+    private void restartWithClockOffset(long offsetMillis) {
+        scenario.cluster.getNodes().forEach(SimulatedNode::kill);
+        scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(offsetMillis));
+        scenario.cluster.getNodes().forEach(SimulatedNode::start);
+        scenario.simulation.waitUntil("every node serves", scenario.cluster::isServing);
     }
 
     private void assertRefusedForTime(Append charge) {

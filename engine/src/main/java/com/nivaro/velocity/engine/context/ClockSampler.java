@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ public final class ClockSampler {
     private static final long MAX_BACKWARD_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ClusterClock clock = new ClusterClock();
+    private final SuspensionDetector suspensionDetector = new SuspensionDetector();
     private final ShardHost host;
     private final LayoutHolder layoutHolder;
     private final PeerMessenger messenger;
@@ -96,6 +98,10 @@ public final class ClockSampler {
             return STEPPED_BACK_MESSAGE;
         }
         String problem = clock.findProblem(state.getLogTime());
+        if (problem == null && clock.isKnown() && state.getTimeSteps().hasExpired(clock.getTimeMillis())) {
+            return "events with the current time are refused as expired, because the clocks were ahead for longer than"
+                    + " a retention";
+        }
         return problem == null && state.getRewindCompletionTime() > Math.max(state.getLogTime(), clock.getTimeMillis())
                 ? "log time was set back, so aggregates are incomplete until their windows have passed the events that they lost"
                 : problem;
@@ -121,12 +127,24 @@ public final class ClockSampler {
     }
 
     public void receiveRequest(int fromNodeId, int partition, ByteReader request) {
-        messenger
+        long nowNanos = host.getMonotonicNanos();
+        long localWallMillis = host.getWallMillis();
+        ByteWriter reply = messenger
                 .beginMessage(PeerMessageType.CLOCK_REPLY, fromNodeId, partition)
-                .writeLong(host.getWallMillis())
+                .writeLong(localWallMillis)
                 .writeBoolean(clock.observesJump())
                 .writeBytes(request.getArray(), request.getOffset(), request.getRemaining());
+        clock.measureStep(localWallMillis, nowNanos).write(reply);
         messenger.endMessage();
+
+        request.skipBytes(Long.BYTES);
+        request.readVarLong();
+        long peerWallMillis = request.readLong();
+        boolean hasLostTime = detectLostTime(fromNodeId, peerWallMillis, nowNanos);
+        if (clock.discardOutdatedSample(layoutHolder.getLayout().getZoneIndex(fromNodeId), peerWallMillis)
+                || hasLostTime) {
+            nextRequestNanos = Math.min(nextRequestNanos, nowNanos);
+        }
     }
 
     public void receiveReply(int fromNodeId, ByteReader reply) {
@@ -142,7 +160,18 @@ public final class ClockSampler {
         long number = reply.readVarLong();
         Reading request = new Reading(reply.readLong(), reply.readLong());
         Reading arrival = new Reading(host.getWallMillis(), host.getMonotonicNanos());
-        clock.addSample(zoneIndex, new Sample(number, request, arrival, peerWallMillis, observesJump));
+        WallClockStep.Report step = WallClockStep.Report.read(reply);
+        clock.addSample(zoneIndex, new Sample(number, request, arrival, peerWallMillis, observesJump, step));
+        suspensionDetector.addUpperBound(fromNodeId, peerWallMillis, request.nanos());
+        detectLostTime(fromNodeId, peerWallMillis, arrival.nanos());
+    }
+
+    private boolean detectLostTime(int fromNodeId, long peerWallMillis, long nowNanos) {
+        boolean hasLostTime = suspensionDetector.detectLoss(fromNodeId, peerWallMillis, nowNanos);
+        if (hasLostTime) {
+            lostTimeNanos = Math.max(highestNanos, nowNanos);
+        }
+        return hasLostTime;
     }
 
     private void sendRequest(int toNodeId, int partition, long nowNanos) {

@@ -6,21 +6,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates cluster time: the second-highest of the local wall clock and recent samples of the other two zones, so that
- * one wrong clock changes nothing. The monotonic clock can only withhold a time, and never advances one. {@code
- * journal/log-time.md} has the reasons for each rule. The getters describe the last {@link #update}.
+ * one wrong clock changes nothing. A forward step of the wall clocks is disputed for some time, in which cluster time
+ * continues without it. {@code journal/log-time.md} and {@code journal/simultaneous-clock-step.md} have the reasons for
+ * each rule. The getters describe the last {@link #update}.
  */
 public final class ClusterClock {
     private static final long MAX_SAMPLE_AGE_MILLIS = 1_000;
     private static final long MAX_EXTRAPOLATION_MILLIS = 100;
 
     /** Covers the age of a sample and the skew of correct clocks. */
-    private static final long AGREEMENT_MILLIS = 1_100;
+    static final long AGREEMENT_MILLIS = 1_100;
 
     /** Exceeds the error of cluster time that old samples can cause. */
-    private static final long JUMP_MILLIS = 2_000;
+    static final long JUMP_MILLIS = 2_000;
 
     /** A disagreement or a jump is accepted only after this time, in which the other samples arrive. */
     private static final long CONFIRMATION_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+    /** A step of all clocks may be their correction, so it is accepted after this multiple of its size. */
+    private static final long DISPUTE_MILLIS_PER_STEP_MILLI = 20;
+
+    private static final long MAX_STEP_DISPUTE_MILLIS = TimeUnit.HOURS.toMillis(1);
 
     private static final long UNKNOWN = Long.MIN_VALUE;
 
@@ -32,7 +38,13 @@ public final class ClusterClock {
      *
      * @param observesJump the peer's {@link #observesJump}
      */
-    record Sample(long requestNumber, Reading request, Reading arrival, long wallMillis, boolean observesJump) {
+    record Sample(
+            long requestNumber,
+            Reading request,
+            Reading arrival,
+            long wallMillis,
+            boolean observesJump,
+            WallClockStep.Report step) {
         boolean isExpired(long localWallMillis, long nowNanos) {
             return Math.abs(localWallMillis - request.wallMillis) > MAX_SAMPLE_AGE_MILLIS
                     || Math.abs(nowNanos - request.nanos) / 1_000_000 > MAX_SAMPLE_AGE_MILLIS;
@@ -48,13 +60,20 @@ public final class ClusterClock {
     private final @Nullable Sample[] samples = new Sample[ClusterLayout.ZONE_COUNT];
 
     private final long[] requestNumbers = new long[ClusterLayout.ZONE_COUNT];
+    private final WallClockStep localStep = new WallClockStep();
+    private final ElapsedTime elapsedTime = new ElapsedTime();
     private long timeMillis = UNKNOWN;
+    private long updatedNanos;
     private long knownNanos = Instants.NEVER;
 
     /** The last cluster time that two clocks or its own continuity supported, minus the monotonic clock. */
     private long continuousOffsetMillis = UNKNOWN;
 
     private long unconfirmedSinceNanos = UNKNOWN;
+
+    /** When a step of the wall clocks became the only reason for the dispute. */
+    private long stepDisputedSinceNanos = UNKNOWN;
+
     private boolean isKnown;
     private boolean isDisputed;
     private boolean isUnanimous;
@@ -68,7 +87,29 @@ public final class ClusterClock {
         }
     }
 
+    /**
+     * Discards a zone's sample and returns true if that zone's clock has passed it by more than its age can explain. No
+     * sample expires while both local clocks are stopped.
+     */
+    boolean discardOutdatedSample(int zoneIndex, long peerWallMillis) {
+        Sample sample = samples[zoneIndex];
+        if (sample == null || peerWallMillis - sample.wallMillis <= MAX_SAMPLE_AGE_MILLIS) {
+            return false;
+        }
+        samples[zoneIndex] = null;
+        return true;
+    }
+
+    /** Returns the state of the local wall clock, for a peer's {@link Sample}. */
+    WallClockStep.Report measureStep(long wallMillis, long nowNanos) {
+        localStep.update(wallMillis, nowNanos);
+        return localStep.getReport();
+    }
+
     void update(long wallMillis, long nowNanos) {
+        updatedNanos = nowNanos;
+        localStep.update(wallMillis, nowNanos);
+        elapsedTime.update(nowNanos);
         long highest = wallMillis;
         long second = UNKNOWN;
         long lowest = wallMillis;
@@ -101,7 +142,15 @@ public final class ClusterClock {
         boolean rejectsJump = isSplit && (observesJump || peerObservesJump);
         boolean isSupported =
                 highest - second <= AGREEMENT_MILLIS || (clockCount > 2 && second - lowest <= AGREEMENT_MILLIS);
-        if (isSupported && !rejectsJump && (isUnanimous || !jumps)) {
+        boolean isContinuous =
+                continuousOffsetMillis != UNKNOWN && Math.abs(wallMillis - continuousMillis) <= AGREEMENT_MILLIS;
+        if (!rejectsJump && localStep.isStepped() && (isContinuous || isLocalStepConfirmed(wallMillis, nowNanos))) {
+            localStep.acceptStep();
+        }
+        long stepMillis = rejectsJump ? 0 : second - computeTimeWithoutSteps(wallMillis, nowNanos);
+        boolean rejectsStep = stepMillis > JUMP_MILLIS;
+        limitStepDispute(rejectsStep && isSupported, stepMillis, nowNanos);
+        if (isSupported && !rejectsJump && !rejectsStep && (isUnanimous || !jumps)) {
             unconfirmedSinceNanos = UNKNOWN;
         } else {
             unconfirmedSinceNanos = unconfirmedSinceNanos == UNKNOWN ? nowNanos : unconfirmedSinceNanos;
@@ -111,11 +160,19 @@ public final class ClusterClock {
         }
         isKnown = true;
         knownNanos = nowNanos;
-        isDisputed = rejectsJump || !isSupported;
-        timeMillis = rejectsJump ? lowest : second;
+        isDisputed = rejectsJump || rejectsStep || !isSupported;
+        timeMillis = rejectsJump ? lowest : rejectsStep ? second - stepMillis : second;
         if (rejectsJump || isSupported) {
             continuousOffsetMillis = timeMillis - nowNanos / 1_000_000;
         }
+        if (clockCount == ClusterLayout.ZONE_COUNT && !isDisputed) {
+            measureElapsedTime(wallMillis, nowNanos);
+        }
+    }
+
+    /** Returns a time that only really elapsed time advances. Only differences between two results have a meaning. */
+    public long getElapsedMillis() {
+        return elapsedTime.getMillis();
     }
 
     /** Returns whether recent samples support {@link #getTimeMillis}. */
@@ -145,21 +202,83 @@ public final class ClusterClock {
 
     /** Returns whether {@code logTime} is later than cluster time, which takes two wrong clocks, now or earlier. */
     boolean isBefore(long logTime) {
-        return isKnown && !isDisputed && logTime - timeMillis > JUMP_MILLIS;
+        // A replica that has been cut off still answers bounded-stale reads.
+        return knownNanos != Instants.NEVER
+                && !isDisputed
+                && logTime - timeMillis - (updatedNanos - knownNanos) / 1_000_000 > JUMP_MILLIS;
     }
 
     /** Returns whether the clocks of all zones contradict {@code logTime}. */
     public boolean refutes(long logTime) {
-        return isUnanimous && isBefore(logTime);
+        return isKnown && isUnanimous && isBefore(logTime);
     }
 
     /** Returns why windows at the later of {@code logTime} and cluster time may be wrong, or null. */
     public @Nullable String findProblem(long logTime) {
+        if (isDisputed && stepDisputedSinceNanos != UNKNOWN) {
+            return "the zones' clocks have stepped ahead, so cluster time is uncertain; correct them or, if they are"
+                    + " right, restart the nodes of two zones in turn";
+        }
         if (isDisputed) {
             return "the zones' clocks disagree, so cluster time is uncertain; correct the wrong clock";
         }
         return isBefore(logTime)
                 ? "log time is ahead of cluster time; it is repaired once the clocks of all three zones agree"
                 : null;
+    }
+
+    /** Returns whether the local clock has stepped to a clock that did not, or to two that dispute no step. */
+    private boolean isLocalStepConfirmed(long wallMillis, long nowNanos) {
+        int agreeingCount = 0;
+        for (Sample sample : samples) {
+            if (sample != null
+                    && !sample.step.isStepped()
+                    && Math.abs(sample.estimateMillis(wallMillis, nowNanos) - wallMillis) <= AGREEMENT_MILLIS) {
+                if (sample.step.wasContinuousDuring(localStep.getReport())) {
+                    return true;
+                }
+                agreeingCount += sample.step.stepMillis() <= AGREEMENT_MILLIS ? 1 : 0;
+            }
+        }
+        return agreeingCount == ClusterLayout.ZONE_COUNT - 1
+                && localStep.getStepMillis() > JUMP_MILLIS + AGREEMENT_MILLIS;
+    }
+
+    /** Returns the second-highest clock, after each one's step is subtracted. At least one zone has a sample. */
+    private long computeTimeWithoutSteps(long wallMillis, long nowNanos) {
+        long highest = wallMillis - localStep.getStepMillis();
+        long second = UNKNOWN;
+        for (Sample sample : samples) {
+            if (sample != null) {
+                long estimate = sample.estimateMillis(wallMillis, nowNanos) - sample.step.stepMillis();
+                second = Math.max(second, Math.min(highest, estimate));
+                highest = Math.max(highest, estimate);
+            }
+        }
+        return second;
+    }
+
+    private void limitStepDispute(boolean isStepDisputed, long stepMillis, long nowNanos) {
+        if (!isStepDisputed) {
+            stepDisputedSinceNanos = UNKNOWN;
+        } else if (stepDisputedSinceNanos == UNKNOWN) {
+            stepDisputedSinceNanos = nowNanos;
+        } else if (localStep.isStepped()
+                && (nowNanos - stepDisputedSinceNanos) / 1_000_000
+                        >= Math.min(stepMillis * DISPUTE_MILLIS_PER_STEP_MILLI, MAX_STEP_DISPUTE_MILLIS)) {
+            localStep.acceptStep();
+        }
+    }
+
+    private void measureElapsedTime(long wallMillis, long nowNanos) {
+        long continuousMillis = Long.MAX_VALUE;
+        for (Sample sample : samples) {
+            if (sample != null) {
+                boolean isContinuous = sample.step.stepMillis() <= AGREEMENT_MILLIS
+                        && Math.abs(sample.estimateMillis(wallMillis, nowNanos) - timeMillis) <= AGREEMENT_MILLIS;
+                continuousMillis = Math.min(continuousMillis, isContinuous ? sample.step.ageMillis() : 0);
+            }
+        }
+        elapsedTime.compareWithPeers(timeMillis, continuousMillis);
     }
 }

@@ -9,7 +9,10 @@ public enum PeerMessageType {
     REPLICATION(1),
     /** To a node that shares the partition: incarnation, request number, and the sender's wall and monotonic clocks. */
     CLOCK_REQUEST(2),
-    /** The reply: the sender's wall clock, whether it observes a jump of two clocks, and the request's body. */
+    /**
+     * The reply: the sender's wall clock, whether it observes a jump of two clocks, the request's body, and a {@code
+     * WallClockStep.Report}, which release 0.2.0 neither sends nor reads.
+     */
     CLOCK_REPLY(20),
     /** The reply to a {@link #BATCH_REQUEST}: the trimmed sequence number and a batch of deltas. */
     DELTA_BATCH(3),

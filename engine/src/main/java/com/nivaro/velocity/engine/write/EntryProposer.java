@@ -2,12 +2,18 @@ package com.nivaro.velocity.engine.write;
 
 import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
+import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -24,12 +30,16 @@ public final class EntryProposer implements CommandLog {
     /** The followers can commit without the owner's disk, so a slow fsync holds an entry back for at most this long. */
     private static final long MAX_OPEN_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
+    private static final long MAX_ENTRY_AGE_MILLIS = 100;
+
     public static final int MAX_ENTRY_BYTES = 128 * 1024;
     private static final int HEADER_BYTES = RaftReplica.PAYLOAD_HEADER_BYTES + Long.BYTES;
 
     private final RaftReplica raft;
     private final ClusterClock clock;
+    private final FeatureGate featureGate;
     private final PartitionState state;
+    private final HorizonLag horizonLag;
     private final ByteWriter openEntry = new ByteWriter();
     private final ArrayDeque<ProposedEntry> proposedEntries = new ArrayDeque<>();
     private final List<PendingWrite> openWrites = new ArrayList<>();
@@ -39,9 +49,16 @@ public final class EntryProposer implements CommandLog {
     private long logTime;
     private boolean isTimeStepPending;
 
-    EntryProposer(RaftReplica raft, ClusterClock clock, PartitionState state, long nowNanos) {
+    /** Whether cluster time was disputed when the open entry got its time. */
+    private boolean isOpenTimeUncertain;
+
+    private boolean isOpenEntryLabelled;
+
+    EntryProposer(ShardContext context, RaftReplica raft, PartitionState state, HorizonLag horizonLag, long nowNanos) {
         this.raft = raft;
-        this.clock = clock;
+        clock = context.clock();
+        featureGate = context.host().getFeatureGate();
+        this.horizonLag = horizonLag;
         this.state = state;
         logTime = state.getLogTime();
         lastProposalNanos = nowNanos;
@@ -55,26 +72,57 @@ public final class EntryProposer implements CommandLog {
 
     @Override
     public boolean isSteppingTime() {
-        return isTimeStepPending
-                || clock.refutes(logTime)
-                || (clock.getTimeMillis() - logTime >= RetentionHorizon.MIN_JUMP_MILLIS
-                        && logTime > 0
-                        && state.hasRetention());
+        if (isTimeStepPending || clock.refutes(logTime)) {
+            return true;
+        }
+        if (!hasSecondLevel()) {
+            return clock.getTimeMillis() - logTime >= RetentionHorizon.MIN_JUMP_MILLIS
+                    && logTime > 0
+                    && state.hasRetention();
+        }
+        RetentionHorizon horizon = state.getTimeSteps().getHorizon();
+        return (state.hasRetention() && !horizon.hasLag())
+                || horizonLag.computeLagMillis(horizon, state.getLogTime()) != horizon.getLagMillis()
+                || clock.refutes(horizon.getTime(0));
+    }
+
+    /** Returns whether the answer to an append can be marked as incomplete, which release 0.2.0 cannot apply. */
+    boolean canLabelAnswers() {
+        return hasSecondLevel();
     }
 
     /** Proposes the step of {@link #isSteppingTime} once every earlier entry has been applied. */
     void proposeTimeStep(long nowNanos) {
         if (openCommandCount == 0 && proposedEntries.isEmpty()) {
-            state.writeTimeStepCommand(clock.getTimeMillis(), openEntry);
+            long time = clock.refutes(logTime) ? clock.getTimeMillis() : Math.max(logTime, clock.getTimeMillis());
+            if (hasSecondLevel()) {
+                RetentionHorizon horizon = state.getTimeSteps().getHorizon();
+                boolean lowersHorizon = time < logTime || clock.refutes(horizon.getTime(0));
+                long lagMillis = horizonLag.computeLagMillis(horizon, logTime);
+                TimeSteps.writeLagCommand(lagMillis, time, lowersHorizon, openEntry);
+                openCommandCount++;
+            }
+            state.writeTimeStepCommand(time, openEntry);
             openCommandCount++;
             proposeEntry(nowNanos);
-            logTime = clock.getTimeMillis();
+            logTime = time;
             isTimeStepPending = true;
         }
     }
 
     void addWrite(PendingWrite write, long nowNanos) {
+        // The open entry can be from before the end of a dispute, or from before a pause of this process.
+        if (openCommandCount > 0
+                && (isOpenTimeUncertain != clock.isDisputed()
+                        || clock.getTimeMillis() - logTime > MAX_ENTRY_AGE_MILLIS)) {
+            proposeEntry(nowNanos);
+        }
         stampEntry();
+        if (clock.isDisputed() && !isOpenEntryLabelled && canLabelAnswers()) {
+            SizePrefix.endContent(openEntry, CommandType.UNCERTAIN_TIME.beginCommand(openEntry));
+            openCommandCount++;
+            isOpenEntryLabelled = true;
+        }
         write.prepared.writeCommand(write.stored, logTime, openEntry);
         write.commandIndex = openCommandCount;
         openWrites.add(write);
@@ -148,6 +196,7 @@ public final class EntryProposer implements CommandLog {
         }
         proposedEntries.add(new ProposedEntry(index, openLatches.toLongArray(), weight, answers));
         openCommandCount = 0;
+        isOpenEntryLabelled = false;
         openWrites.clear();
         openLatches.clear();
         openEntry.truncate(HEADER_BYTES);
@@ -156,8 +205,13 @@ public final class EntryProposer implements CommandLog {
 
     /** An entry gets its time with its first command, so every command is checked at the time at which it is applied. */
     private void stampEntry() {
-        if (openCommandCount == 0 && !isSteppingTime()) {
-            logTime = Math.max(logTime, clock.getTimeMillis());
+        if (openCommandCount == 0) {
+            isOpenTimeUncertain = clock.isDisputed();
+            logTime = isSteppingTime() ? logTime : Math.max(logTime, clock.getTimeMillis());
         }
+    }
+
+    private boolean hasSecondLevel() {
+        return featureGate.isLevelActive(FeatureRange.SECOND_LEVEL);
     }
 }

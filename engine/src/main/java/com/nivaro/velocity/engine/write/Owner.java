@@ -23,6 +23,9 @@ import java.util.function.Consumer;
 public final class Owner {
     private static final long DIGEST_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** After a restart of all nodes, the time since the last entry delays the expiry of a retention that is added later. */
+    private static final long MAX_IDLE_MILLIS = TimeUnit.MINUTES.toMillis(10);
+
     private final ShardHost host;
     private final ClusterClock clock;
     private final RaftReplica raft;
@@ -43,6 +46,7 @@ public final class Owner {
             PartitionState state,
             PartitionStorage storage,
             Checkpointer checkpointer,
+            HorizonLag horizonLag,
             long nowNanos) {
         host = context.host();
         clock = context.clock();
@@ -50,7 +54,7 @@ public final class Owner {
         this.state = state;
         lookups = new RecordLookups(state, storage);
         latches = new RecordLatches(context.random().nextLong(), lookups::addWrite);
-        proposer = new EntryProposer(raft, context.clock(), state, nowNanos);
+        proposer = new EntryProposer(context, raft, state, horizonLag, nowNanos);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
         backfiller = new Backfiller(context, raft, state, storage, checkpointer);
         // A pending version can wait for log time to advance, which a change of owner must not postpone.
@@ -100,6 +104,7 @@ public final class Owner {
                 && (state.getOffset() > digestOffset
                         || host.getResourceShortage() != null
                         || state.hasRetention()
+                        || (state.getLogTime() > 0 && clock.getTimeMillis() - proposer.getLogTime() > MAX_IDLE_MILLIS)
                         || state.getSchema().isPending())) {
             proposer.addInternalCommand(state::writeDigestCommand, nowNanos);
             nextDigestNanos = nowNanos + DIGEST_INTERVAL_NANOS;
@@ -139,7 +144,8 @@ public final class Owner {
         latches.acquireLatches();
         String timeProblem = clock.findProblem(proposer.getLogTime());
         // A disputed time is a lower bound, so it still supports the events that are not ahead of it.
-        long supportedTime = clock.isDisputed() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
+        long supportedTime =
+                clock.isDisputed() && proposer.canLabelAnswers() ? clock.getTimeMillis() : PreparedWrite.ANY_TIME;
         for (PendingWrite write = lookups.pollCompleted(); write != null; write = lookups.pollCompleted()) {
             if (nowNanos > write.request.deadlineNanos()) {
                 refuseWrite(write, ErrorCode.OVERLOADED, "the request timed out before it was logged");

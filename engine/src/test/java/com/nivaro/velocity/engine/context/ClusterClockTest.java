@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.engine.context.ClusterClock.Reading;
 import com.nivaro.velocity.engine.context.ClusterClock.Sample;
+import com.nivaro.velocity.engine.context.WallClockStep.Report;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,7 +69,7 @@ class ClusterClockTest {
     void ignoresRepliesThatWereQueuedDuringAPause() {
         Reading request = readClocks();
         advanceMillis(60_000);
-        clock.addSample(1, new Sample(1, request, readClocks(), request.wallMillis(), false));
+        clock.addSample(1, new Sample(1, request, readClocks(), request.wallMillis(), false, Report.NONE));
         advanceMillis(0);
         assertThat(clock.isKnown()).isFalse();
     }
@@ -117,7 +118,8 @@ class ClusterClockTest {
 
     private void addSample(int zoneIndex, long errorMillis) {
         clock.addSample(
-                zoneIndex, new Sample(++requestNumber, readClocks(), readClocks(), trueMillis + errorMillis, false));
+                zoneIndex,
+                new Sample(++requestNumber, readClocks(), readClocks(), trueMillis + errorMillis, false, Report.NONE));
         advanceMillis(0);
     }
 

@@ -253,6 +253,8 @@ public final class EntryApplier {
             }
             case BACKFILL -> schemas.applyBackfill(command);
             case TIME_STEP -> new TimeSteps(components).applyCommand(command);
+            case HORIZON_LAG -> new TimeSteps(components).applyLagCommand(command);
+            case UNCERTAIN_TIME -> components.progress().markTimeUncertain();
             case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
             case FORK -> components.lineage().applyFork(command, components.feed());
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());

@@ -85,7 +85,8 @@ final class EventApplier {
         }
         if (answer != null) {
             progress.writePosition(answer);
-            primary.writeTotals(answer.writeVarLong(progress.getLogTime()).writeBoolean(false));
+            progress.writeTotals(
+                    primary, answer.writeVarLong(progress.getLogTime()).writeBoolean(false));
         }
     }
 
@@ -96,6 +97,6 @@ final class EventApplier {
         primary.loadTotals(command.getArray(), keyOffset, command.getOffset() - keyOffset, progress.getLogTime());
         progress.writePosition(answer);
         answer.writeVarLong(progress.getLogTime()).writeBoolean(true);
-        primary.writeTotals(answer.writeVarLong(command.readVarLong()).writeVarLong(command.readVarLong()));
+        progress.writeTotals(primary, answer.writeVarLong(command.readVarLong()).writeVarLong(command.readVarLong()));
     }
 }

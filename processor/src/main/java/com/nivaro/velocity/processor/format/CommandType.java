@@ -63,10 +63,19 @@ public enum CommandType {
     GUARDED_DUPLICATE(32),
 
     /**
-     * Sets log time, alone in its entry: the {@code var} time and, if that is earlier, each table's {@code var} completion
-     * time. A later time pauses the {@code RetentionHorizon}.
+     * Sets log time, as the last command of its entry: the {@code var} time and, if that is earlier, each table's {@code
+     * var} completion time. A later time pauses a {@code RetentionHorizon} that has no lag.
      */
     TIME_STEP(20),
+
+    /**
+     * From feature level 2, before a {@link #TIME_STEP}: the {@code var} lag of the {@code RetentionHorizon}, the {@code
+     * var} cluster time, and whether the horizon goes back to that time.
+     */
+    HORIZON_LAG(21),
+
+    /** From feature level 2: the aggregates of the later answers of this entry are incomplete. The body is empty. */
+    UNCERTAIN_TIME(22),
 
     /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
     RESTORE(40),

@@ -158,7 +158,7 @@ public record PreparedAppend(
             if (outcome != null) {
                 OutcomeRecord.writeOutcome(outcome, entry.writeBoolean(true));
             }
-            FirstAnswers.writeReplay(original, stored[1], timeMillis, entry);
+            FirstAnswers.writeReplay(original, stored[1], timeMillis, horizon, entry);
         } else if (outcome == null) {
             prefixOffset = CommandType.DUPLICATE.beginCommand(entry);
             writeDuplicateBody(original, entry);

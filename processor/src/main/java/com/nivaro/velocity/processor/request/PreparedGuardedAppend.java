@@ -30,7 +30,7 @@ record PreparedGuardedAppend(
 
     @Override
     public long getRequiredTime() {
-        return append.getRequiredTime();
+        return EXACT_TIME;
     }
 
     @Override

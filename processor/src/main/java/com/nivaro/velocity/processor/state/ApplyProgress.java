@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.AggregateValues;
 
 /** The position and the log time of the last applied command. */
 public final class ApplyProgress {
@@ -12,6 +13,7 @@ public final class ApplyProgress {
     private long offset;
     private long logTime;
     private long entryTime;
+    private boolean isTimeUncertain;
 
     public long getEpoch() {
         return epoch;
@@ -32,8 +34,23 @@ public final class ApplyProgress {
 
     public void advanceLogTime(long timeOfEntry) {
         entryTime = timeOfEntry;
+        isTimeUncertain = false;
         logTime = Math.max(logTime, entryTime);
         horizon.advanceTo(logTime);
+    }
+
+    /** Applies a {@code CommandType#UNCERTAIN_TIME}. */
+    public void markTimeUncertain() {
+        isTimeUncertain = true;
+    }
+
+    /** Writes the loaded totals of {@code key}, marked as incomplete if the time of this entry is uncertain. */
+    public void writeTotals(KeyWindows key, ByteWriter answer) {
+        int offset = answer.getSize();
+        key.writeTotals(answer);
+        if (isTimeUncertain) {
+            AggregateValues.markAllIncomplete(answer, offset);
+        }
     }
 
     /** Only a {@code CommandType#TIME_STEP} can make log time go back. */

@@ -17,7 +17,9 @@ public final class EventExpiry {
                 components.getSchema().getStreams().stream()
                         .map(stream -> new RecordExpiry.Stream(
                                 stream.hasRetention() ? stream.retentionMillis() : Long.MAX_VALUE,
-                                horizon.getExpiredTime(stream, logTime)))
+                                horizon.isExpiryFinal(stream)
+                                        ? horizon.getExpiredTime(stream, logTime)
+                                        : Long.MIN_VALUE))
                         .toList());
     }
 }

@@ -31,8 +31,8 @@ public final class FirstAnswers {
                     reader.readBytes(reader.getRemaining()));
         }
 
-        boolean isExpired(long logTime) {
-            return asOf <= logTime - RecordExpiry.ANSWER_RETENTION_MILLIS;
+        boolean isExpired(long horizonTime) {
+            return asOf <= horizonTime - RecordExpiry.ANSWER_RETENTION_MILLIS;
         }
     }
 
@@ -49,9 +49,14 @@ public final class FirstAnswers {
      * Writes the answer to a retry of {@code original}. It has no aggregates unless {@code value}, the event's answer
      * record, is present and current. A record at another offset belongs to an expired event with the same id.
      */
-    public static void writeReplay(EventRecord original, byte @Nullable [] value, long timeMillis, ByteWriter answer) {
+    public static void writeReplay(
+            EventRecord original,
+            byte @Nullable [] value,
+            long timeMillis,
+            RetentionHorizon horizon,
+            ByteWriter answer) {
         Stored first = value == null ? null : Stored.decode(value);
-        if (first != null && (first.offset() != original.offset() || first.isExpired(timeMillis))) {
+        if (first != null && (first.offset() != original.offset() || first.isExpired(horizon.getTime(timeMillis)))) {
             first = null;
         }
         answer.writeVarLong(original.epoch()).writeVarLong(original.offset());
@@ -72,7 +77,7 @@ public final class FirstAnswers {
         RecordKeys.writeAnswerKey(array, eventKeyOffset, primaryKey.keyOffset + primaryKey.keyLength, key);
         ByteWriter value = records.beginRecord(key.getArray(), 0, key.getSize());
         progress.writePosition(value.writeByte(VERSION).writeVarLong(eventTime));
-        primary.writeTotals(value.writeVarLong(progress.getLogTime()));
+        progress.writeTotals(primary, value.writeVarLong(progress.getLogTime()));
         records.endRecord();
     }
 }

@@ -9,9 +9,61 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
-/** The {@link CommandType#TIME_STEP} command, and the state that it changes ({@code journal/log-time.md}). */
+/**
+ * The commands {@link CommandType#TIME_STEP} and {@link CommandType#HORIZON_LAG}, and the state that they change ({@code
+ * journal/log-time.md}).
+ */
 public record TimeSteps(PartitionComponents components) {
+    /** The time that operators have to correct clocks which the applications share with the nodes. */
+    private static final long MIN_LAG_AGE_MILLIS = TimeUnit.DAYS.toMillis(1);
+
+    public RetentionHorizon getHorizon() {
+        return components.progress().getHorizon();
+    }
+
+    /** Writes a command that sets the lag of the horizon and, if {@code lowersHorizon}, sets it back to {@code time}. */
+    public static void writeLagCommand(long lagMillis, long time, boolean lowersHorizon, ByteWriter entry) {
+        int prefixOffset = CommandType.HORIZON_LAG.beginCommand(entry);
+        entry.writeVarLong(lagMillis).writeVarLong(time).writeBoolean(lowersHorizon);
+        SizePrefix.endContent(entry, prefixOffset);
+    }
+
+    public void applyLagCommand(ByteReader command) {
+        long lagMillis = KeyWindows.requireValidTime(command.readVarLong());
+        long time = KeyWindows.requireValidTime(command.readVarLong());
+        getHorizon().setLag(lagMillis, time);
+        if (command.readBoolean() && time < getHorizon().getTime(0)) {
+            getHorizon().lowerTo(time, components.getSchema().getStreams(), this::getEarliestEventTime);
+        }
+    }
+
+    /**
+     * Returns a time to which the horizon may catch up, or 0. Every event from before the last jump has then been stored
+     * for its whole retention, and an application's clock has reached that time.
+     */
+    public long findCatchUpTime() {
+        long latestEventTime = 0;
+        for (StreamDefinition stream : components.getSchema().getStreams()) {
+            if (stream.hasRetention()) {
+                if (getHorizon().getLagAgeMillis() < Math.max(stream.retentionMillis(), MIN_LAG_AGE_MILLIS)) {
+                    return 0;
+                }
+                latestEventTime = Math.max(
+                        latestEventTime,
+                        components.windows().getStatistics(stream.id()).getLatestTime());
+            }
+        }
+        return latestEventTime;
+    }
+
+    /** Returns whether a stream's events have expired through a time well after {@code eventTime}. */
+    public boolean hasExpired(long eventTime) {
+        return components.getSchema().getStreams().stream()
+                .anyMatch(stream -> getHorizon().getExpiredTime(stream, 0) > eventTime + Limits.MAX_FUTURE_MILLIS);
+    }
+
     /** Writes a step to {@code time}. Every earlier entry must have been applied. */
     public void writeCommand(long time, ByteWriter entry) {
         long logTime = components.progress().getLogTime();
@@ -76,6 +128,13 @@ public record TimeSteps(PartitionComponents components) {
                 key.getColumns().getStore().listClocks().forEach(clock -> clock.assumeEventsThrough(latestTime));
             }
         }
+    }
+
+    /** Returns a lower bound. The statistics lack the events that a decision has rejected. */
+    private long getEarliestEventTime(StreamDefinition stream) {
+        return components.feed().getCount(stream.id()) > 0
+                ? 0
+                : components.windows().getStatistics(stream.id()).getEarliestTime();
     }
 
     private List<TableClock> listClocks() {

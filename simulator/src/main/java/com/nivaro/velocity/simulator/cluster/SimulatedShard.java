@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.host.ShardConfig;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -33,7 +34,7 @@ final class SimulatedShard implements ShardHost, ClientSession {
     private final SimulatedNode node;
     private final int shardIndex;
     private final SplittableRandom random;
-    private final long monotonicOffsetNanos;
+    private final MonotonicClock monotonicClock;
     private final ByteWriter[] peerBuffers;
     private final ByteWriter[] shardBuffers;
     private final ByteWriter responseBuffer = new ByteWriter();
@@ -50,7 +51,8 @@ final class SimulatedShard implements ShardHost, ClientSession {
         this.shardIndex = shardIndex;
         scheduler = cluster.getScheduler();
         random = cluster.splitRandom();
-        monotonicOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
+        long monotonicOffsetNanos = random.nextLong(-1L << 50, 1L << 50);
+        monotonicClock = new MonotonicClock(() -> node.getMonotonicClock().getNanos() + monotonicOffsetNanos);
         peerBuffers = new ByteWriter[cluster.getSettings().nodeCount() + 1];
         shardBuffers = new ByteWriter[shardCount];
         Arrays.setAll(peerBuffers, _ -> new ByteWriter());
@@ -114,7 +116,7 @@ final class SimulatedShard implements ShardHost, ClientSession {
 
     @Override
     public long getMonotonicNanos() {
-        return node.getMonotonicClock().getNanos() + monotonicOffsetNanos;
+        return monotonicClock.readNanos();
     }
 
     @Override

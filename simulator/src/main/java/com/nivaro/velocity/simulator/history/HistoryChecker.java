@@ -263,17 +263,16 @@ public final class HistoryChecker {
 
     private long computeFreshNanos(boolean isStale, long stalenessMillis, Exchange exchange) {
         return isStale
-                ? exchange.answeredNanos()
-                        - (stalenessMillis + clocks.getStalenessErrorMillis(exchange.nodeId())) * MILLISECOND
+                ? clocks.computeFreshNanos(exchange.nodeId(), exchange.answeredNanos(), stalenessMillis * MILLISECOND)
                 : exchange.sentNanos();
     }
 
     private void checkTime(long asOf, AggregateList values, Exchange exchange) {
         P4_ACCURATE_TIME.check(
-                !values.isTimeUncertain() || clocks.hadFault(), "correct clocks are reported as uncertain", exchange);
-        // An append's answer has no label, but its time is at most 10 s before that of a new event.
-        boolean mayTimeLag = clocks.mayTimeLag()
-                && (values.isTimeUncertain() || exchange.operation().findAppend() != null);
+                !values.isTimeUncertain() || exchange.answeredNanos() >= clocks.firstFaultNanos(),
+                "correct clocks are reported as uncertain",
+                exchange);
+        boolean mayTimeLag = values.isTimeUncertain() && exchange.answeredNanos() >= clocks.firstLossNanos();
         P4_ACCURATE_TIME.check(
                 asOf
                                 <= Scheduler.toWallMillis(exchange.answeredNanos())
