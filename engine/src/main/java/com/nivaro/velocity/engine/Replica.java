@@ -54,6 +54,10 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         deltas = new ReplicaDeltas(
                 context, shardDeltas, partition, raft, replicaState, writes::isLogAvailable, nowNanos);
         reads = createReadQueue(nowNanos);
+        String quarantineReason = replicaState.getQuarantineReason();
+        if (quarantineReason != null) {
+            reads.close(new VelocityException(ErrorCode.NO_QUORUM, quarantineReason));
+        }
         nextSweepNanos = nowNanos;
     }
 
@@ -168,7 +172,14 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
 
     @Override
     public boolean hasDamagedCheckpoint() {
-        return storage.hasDamage() || replicaState.getDigestComparison().isOutvoted();
+        return storage.hasDamage()
+                || isStateMissing()
+                || replicaState.getDigestComparison().isOutvoted();
+    }
+
+    @Override
+    public boolean isStateMissing() {
+        return replicaState.isStateMissing();
     }
 
     @Override

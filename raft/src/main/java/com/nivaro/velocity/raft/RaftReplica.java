@@ -8,6 +8,7 @@ import com.nivaro.velocity.raft.context.FreshnessRounds;
 import com.nivaro.velocity.raft.context.RaftHost;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.context.ReplicaContext;
+import com.nivaro.velocity.raft.context.UnappliedEntries;
 import com.nivaro.velocity.raft.log.EntryType;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogPosition;
@@ -69,6 +70,7 @@ public final class RaftReplica {
     private final LogCopy logCopy;
     private final RebootCertificates certificates;
     private final CheckpointRepair repair;
+    private final UnappliedEntries unappliedEntries;
     private @Nullable Suspension suspension;
     private Role role;
     private long lastApplyNanos;
@@ -95,6 +97,7 @@ public final class RaftReplica {
         logCopy = new LogCopy(context);
         certificates = new RebootCertificates(context);
         repair = new CheckpointRepair(context);
+        unappliedEntries = new UnappliedEntries(context);
         role = new FollowerRole(context);
     }
 
@@ -329,7 +332,7 @@ public final class RaftReplica {
         return log.getLastIndex();
     }
 
-    /** Returns the memory held by entries after the applied index; 0 only if there are none. */
+    /** Returns the size of the entries after the applied index; 0 only if there are none. */
     public long getUnappliedBytes() {
         return log.getUnappliedBytes();
     }
@@ -540,7 +543,9 @@ public final class RaftReplica {
         while (log.getAppliedIndex() < log.getCommitIndex()
                 && !context.checkpoints.isFetching()
                 && !repair.holdsGrant()
-                && (isOwner() || !context.host.isApplyBlocked())) {
+                && !context.host.isStateMissing()
+                && (isOwner() || !context.host.isApplyBlocked())
+                && unappliedEntries.tryLoadNext()) {
             if (remainingBytes <= 0) {
                 context.requestPoll();
                 break;
@@ -552,5 +557,6 @@ public final class RaftReplica {
             }
         }
         log.trimTail();
+        unappliedEntries.evictExcess();
     }
 }

@@ -132,7 +132,7 @@ public final class DiskFailureTest {
     }
 
     @Test
-    void restartsAPartitionEmptyIfItsCheckpointHasValidChecksumsButCannotBeDecoded() throws IOException {
+    void keepsTheFilesAndTheLogOfACheckpointThatHasValidChecksumsButCannotBeDecoded() throws IOException {
         try (InProcessCluster cluster = new InProcessCluster(directory, "");
                 CheckpointStorage storage =
                         new CheckpointStorage(directory.resolve("state"), CheckpointOptions.createUnpaced(1));
@@ -156,13 +156,15 @@ public final class DiskFailureTest {
             try (WriteAheadLog log =
                     NodeRecovery.restoreStatesAndLog(config, logDirectory, storage, checkpoints, metadata)) {
                 assertThat(log.takeRecoveredLog(0).entries())
-                        .as("the entries after the empty checkpoint, not after the damaged one")
+                        .as("the entries after the checkpoint")
                         .extracting(LogEntry::index)
-                        .containsExactly(1L, 2L);
+                        .containsExactly(2L);
             }
             checkpoints.states().values().forEach(restored -> restored.state().close());
-            assertThat(checkpoints.partitions().get(0).store().wasDamaged()).isTrue();
-            assertThat(checkpoints.states().get(0).point()).isEqualTo(RecoveryPoint.EMPTY);
+            assertThat(checkpoints.partitions().get(0).store().hasDamage()).isFalse();
+            assertThat(checkpoints.partitions().get(0).getCheckpointPosition()).isEqualTo(new LogPosition(1, 1));
+            assertThat(checkpoints.states().get(0).point().index()).isEqualTo(1);
+            assertThat(checkpoints.states().get(0).loadFailure()).contains("cannot be decoded");
         }
     }
 

@@ -3,8 +3,6 @@ package com.nivaro.velocity.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.engine.host.EngineOptions;
-import com.nivaro.velocity.raft.context.RaftOptions;
-import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
@@ -13,22 +11,16 @@ import com.nivaro.velocity.simulator.history.Response.Appended;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scenarios have three partitions on three nodes. Node 1 owns partition 0 at first. */
 class DivergenceTest {
     /** More than the interval between digest commands, and the time that a replica waits for a confirmation. */
     private static final long DETECTION_MILLIS = 7_000;
-
-    /** The first periodic checkpoint is due at a random time, and a restart after it no longer replays the whole log. */
-    private static final ClusterSettings NO_PERIODIC_CHECKPOINTS = new ClusterSettings(
-            3,
-            1,
-            Integer.MAX_VALUE,
-            RaftOptions.DEFAULTS,
-            EngineOptions.DEFAULTS.withCheckpointIntervalNanos(TimeUnit.DAYS.toNanos(365)));
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -42,6 +34,22 @@ class DivergenceTest {
             }
 
             assertRebuiltOnce(scenario, 40);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void rebuildsAReplicaWhoseWindowTablesAloneAreWrong(int nodeId) {
+        try (Scenario scenario = new Scenario()) {
+            scenario.append(scenario.createCharge(5));
+            scenario.runForMillis(100);
+            scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
+            scenario.runForMillis(500);
+            scenario.cluster.getDivergences().repeatWindowInputs(scenario.cluster.getNode(nodeId), 0);
+
+            scenario.runForMillis(DETECTION_MILLIS);
+
+            assertRebuiltOnce(scenario, 1);
         }
     }
 
@@ -66,44 +74,87 @@ class DivergenceTest {
         }
     }
 
-    @Test
-    void restartsFollowersWhoseLogsHoldTheDigestsOfADivergedOwner() {
-        try (Scenario scenario = new Scenario(NO_PERIODIC_CHECKPOINTS, _ -> {})) {
+    /** A quarantine that outlasts the checkpoint interval makes node 3 copy only the two other partitions. */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 2"})
+    void restartsFollowersWhoseLogsHoldTheDigestsOfADivergedOwner(int intervalCount, long expectedTransferCount) {
+        try (Scenario scenario = new Scenario()) {
+            // The next periodic checkpoint is then due after the detection.
+            scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
+            scenario.runForMillis(500);
             scenario.cluster.getDivergences().injectDivergence(1, 0);
             scenario.cluster.getNode(3).kill();
             appendAcrossTwoDigestCommands(scenario);
+            scenario.runForMillis(
+                    intervalCount * TimeUnit.NANOSECONDS.toMillis(EngineOptions.DEFAULTS.checkpointIntervalNanos()));
 
             List.of(1, 2).forEach(nodeId -> scenario.cluster.getNode(nodeId).kill());
             scenario.cluster.getNodes().forEach(SimulatedNode::start);
             scenario.runForMillis(DETECTION_MILLIS);
 
-            assertThat(scenario.cluster.getEventCounts()).doesNotContainKey("checkpoint_transfers");
+            assertThat(scenario.cluster.getEventCounts().getOrDefault("checkpoint_transfers", 0L))
+                    .isEqualTo(expectedTransferCount);
             assertServing(scenario, 1);
         }
     }
 
     @Test
-    void letsNoCopyOutvoteAReplicaUntilTheOperatorRestartsIt() {
+    void letsNoCopyOutvoteAReplicaUntilTheOperatorAcceptsIt() {
         try (Scenario scenario = new Scenario()) {
-            scenario.cluster.getDivergences().injectDivergence(1, 0);
-            scenario.cluster.getNode(3).kill();
-            appendAcrossTwoDigestCommands(scenario);
-            List<SimulatedNode> disputingNodes = scenario.cluster.getNodes().subList(0, 2);
-            disputingNodes.forEach(SimulatedNode::requestCheckpoints);
-            scenario.runForMillis(500);
-
+            storeDisputeInCheckpoints(scenario);
             // The restart discards the entries that node 3 lacks, so it has to copy a checkpoint.
-            disputingNodes.forEach(SimulatedNode::kill);
-            scenario.cluster.getNodes().forEach(SimulatedNode::start);
-            scenario.runForMillis(DETECTION_MILLIS);
-            for (int nodeId = 1; nodeId <= 3; nodeId++) {
-                assertThat(getProblem(scenario, nodeId)).contains("no third replica has confirmed");
-            }
+            restartNodes(scenario, 1, 2, 3);
+            assertDisputed(scenario, 1, 2, 3);
+
+            restartNodes(scenario, 3);
+            assertDisputed(scenario, 1, 2, 3);
 
             scenario.cluster.getNode(3).kill();
-            scenario.cluster.getNode(3).start();
-            scenario.runForMillis(DETECTION_MILLIS);
+            scenario.cluster.getNode(3).deleteCopiedFlag(0);
+            restartNodes(scenario, 3);
             assertServing(scenario, 1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void keepsARestartedReplicaAndItsCopyQuarantinedWhileTheOtherIsDown(int nodeId) {
+        try (Scenario scenario = new Scenario()) {
+            storeDisputeInCheckpoints(scenario);
+            scenario.cluster.getNode(3 - nodeId).kill();
+
+            restartNodes(scenario, nodeId, 3);
+            assertDisputed(scenario, nodeId, 3);
+
+            scenario.cluster.getNode(3).kill();
+            scenario.cluster.getNode(3).deleteCopiedFlag(0);
+            restartNodes(scenario, 3 - nodeId, 3);
+            assertServing(scenario, 1);
+        }
+    }
+
+    /** Leaves node 3 down, and nodes 1 and 2 quarantined, each with a checkpoint from after the divergence. */
+    private static void storeDisputeInCheckpoints(Scenario scenario) {
+        scenario.cluster.getDivergences().injectDivergence(1, 0);
+        scenario.cluster.getNode(3).kill();
+        scenario.append(scenario.createCharge(5));
+        scenario.runForMillis(100);
+        scenario.cluster.getNodes().subList(0, 2).forEach(SimulatedNode::requestCheckpoints);
+        scenario.runForMillis(DETECTION_MILLIS);
+    }
+
+    private static void restartNodes(Scenario scenario, Integer... nodeIds) {
+        List<SimulatedNode> nodes =
+                Stream.of(nodeIds).map(scenario.cluster::getNode).toList();
+        nodes.stream().filter(SimulatedNode::isRunning).forEach(SimulatedNode::kill);
+        nodes.forEach(SimulatedNode::start);
+        scenario.runForMillis(DETECTION_MILLIS);
+    }
+
+    private static void assertDisputed(Scenario scenario, int... nodeIds) {
+        for (int nodeId : nodeIds) {
+            assertThat(getProblem(scenario, nodeId)).contains("no third replica has confirmed");
+            assertThat(scenario.sendOnce(createRead(scenario, 0), nodeId)).isInstanceOf(Refusal.class);
         }
     }
 

@@ -35,6 +35,7 @@ public final class Checkpointer {
     private @Nullable FrozenCheckpoint unwritten;
     private boolean running;
     private boolean hasFailed;
+    private boolean isPaused;
     private long retryNanos;
     private long checkpointIndex;
     private long requestedIndex;
@@ -84,6 +85,11 @@ public final class Checkpointer {
         notifyWaiters();
     }
 
+    /** While paused, only a waiting request or the size of the changes in memory starts a checkpoint. */
+    void setPaused(boolean paused) {
+        isPaused = paused;
+    }
+
     public void poll(long nowNanos) {
         if (!running && isDue(nowNanos)) {
             running = true;
@@ -126,8 +132,8 @@ public final class Checkpointer {
 
     private boolean isDue(long nowNanos) {
         return raft.getAppliedIndex() > checkpointIndex
-                && (requestedIndex > checkpointIndex
-                        || nowNanos >= nextCheckpointNanos
+                && (!waiters.isEmpty()
+                        || (!isPaused && (requestedIndex > checkpointIndex || nowNanos >= nextCheckpointNanos))
                         || state.getUncheckpointedBytes() >= thresholdBytes);
     }
 

@@ -2,13 +2,18 @@ package com.nivaro.velocity.engine.checkpoint;
 
 import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds out which replica has diverged. Replicas exchange their last {@link StateDigest} sample. One that differs from a
  * voter, and that no voter confirms, is quarantined: it replicates and votes, but serves nothing. If two voters agree
- * against it, it also needs a checkpoint from them. See {@code journal/halts.md}.
+ * against it, it also needs a checkpoint from them, as does one that finds its own windows damaged. See {@code journal/halts.md}.
  */
 public final class DigestComparison {
     private static final long SEND_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
@@ -24,18 +29,32 @@ public final class DigestComparison {
     /** A correct replica can hear the diverged one first. It waits this long for the third. */
     private static final long CONFIRMATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+    private static final long VERIFICATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A replica with damaged windows waits at most this long for a sample that shows whether its records are right. */
+    private static final long RECORD_COMPARISON_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
+
     private static final String OUTVOTED_MESSAGE =
             "the replica is quarantined: its state differs from that of both others, and is copied from them";
     private static final String DISPUTED_MESSAGE =
             "the replica is quarantined: its state differs from another's, and no third replica has confirmed either";
 
+    private static final String DAMAGED_MESSAGE =
+            "the replica is quarantined: a window total in its memory is damaged, and the state is copied from a peer";
+
     private record Sample(long offset, long value) {}
 
-    private record Vote(Sample sample, boolean isCopy) {}
+    /** {@code recordHash} is null from release 0.2.0. */
+    private record Vote(
+            Sample sample,
+            boolean isCopy,
+            boolean isQuarantined,
+            @Nullable Long recordHash) {}
 
     private final ShardContext context;
     private final int partition;
     private final RaftReplica raft;
+    private final PartitionState state;
     private final StateDigest digest;
     private final Map<Integer, Vote> votesByNodeId = new HashMap<>();
     private Sample ownSample = new Sample(0, 0);
@@ -45,28 +64,84 @@ public final class DigestComparison {
     private boolean hasMismatch;
     private boolean isOutvoted;
 
-    /** Whether the state was fetched, and both peers have yet to agree with it. A copy cannot confirm its source. */
+    /** See {@link ReplicaFlag#COPIED}. */
     private boolean isCopy;
 
-    DigestComparison(ShardContext context, int partition, RaftReplica raft, StateDigest digest, boolean isCopy) {
-        this.isCopy = isCopy;
+    private long sampleCount;
+    private long nextVerificationNanos;
+
+    /** The offset at which damaged windows were found, or -1. */
+    private long damageOffset = -1;
+
+    private long damageNanos;
+
+    /** Whether an independent peer has the same records as this replica in the interval of {@link #ownSample}. */
+    private boolean isIntervalConfirmed = true;
+
+    /** Whether that was not so in an earlier interval, since the last agreement of the digests. */
+    private boolean hasUnconfirmedInterval;
+
+    DigestComparison(
+            ShardContext context,
+            int partition,
+            RaftReplica raft,
+            PartitionState state,
+            Set<ReplicaFlag> flags,
+            long nowNanos) {
         this.context = context;
         this.partition = partition;
         this.raft = raft;
-        this.digest = digest;
+        this.state = state;
+        digest = state.getDigest();
+        isCopy = flags.contains(ReplicaFlag.COPIED);
+        isOutvoted = flags.contains(ReplicaFlag.OUTVOTED);
+        hasMismatch = isOutvoted || flags.contains(ReplicaFlag.DISPUTED);
+        quarantineNanos = nowNanos;
+        nextVerificationNanos = nowNanos;
+        updateProbing();
     }
 
     public void receiveSample(int fromNodeId, ByteReader body, long nowNanos) {
-        votesByNodeId.put(fromNodeId, new Vote(new Sample(body.readVarLong(), body.readLong()), body.readBoolean()));
+        votesByNodeId.put(
+                fromNodeId,
+                new Vote(
+                        new Sample(body.readVarLong(), body.readLong()),
+                        body.readBoolean(),
+                        body.hasRemaining() && body.readBoolean(),
+                        body.hasRemaining() ? body.readLong() : null));
         compareSamples(nowNanos);
     }
 
+    /** Returns whether the state is known to be wrong, and should be replaced now. */
     public boolean isOutvoted() {
         return isOutvoted;
     }
 
+    /** Returns whether the state is known to be wrong, and no peer has confirmed the records from which it sent deltas. */
+    boolean hasSuspectDeltas() {
+        return isOutvoted && !areRecordsConfirmed();
+    }
+
+    /** Keeps the peers' last samples, which show whether the source of a copy is quarantined. */
+    void adoptVotes(DigestComparison previous) {
+        votesByNodeId.putAll(previous.votesByNodeId);
+    }
+
+    /** Adds what a restart must not forget. */
+    void addFlags(Set<ReplicaFlag> flags) {
+        if (isCopy) {
+            flags.add(ReplicaFlag.COPIED);
+        }
+        if (hasMismatch) {
+            flags.add(isOutvoted ? ReplicaFlag.OUTVOTED : ReplicaFlag.DISPUTED);
+        }
+    }
+
     @Nullable
     String findQuarantineReason(long nowNanos) {
+        if (damageOffset >= 0) {
+            return DAMAGED_MESSAGE;
+        }
         if (!hasMismatch || nowNanos < quarantineNanos) {
             return null;
         }
@@ -78,6 +153,10 @@ public final class DigestComparison {
         if (digest.getSampleOffset() != ownSample.offset()) {
             ownSample = new Sample(digest.getSampleOffset(), digest.getSampleValue());
             nextSendNanos = nowNanos;
+            hasUnconfirmedInterval |= !isIntervalConfirmed || digest.getSampleCount() > sampleCount + 1;
+            // The sample of a restored checkpoint is from before this process sent any delta.
+            isIntervalConfirmed = digest.getSampleCount() == 0;
+            sampleCount = digest.getSampleCount();
             if (digest.getMismatchCount() > mismatchCount) {
                 // The log keeps this evidence, so it also takes effect after a restart, before any peer is heard.
                 mismatchCount = digest.getMismatchCount();
@@ -85,20 +164,50 @@ public final class DigestComparison {
             }
             compareSamples(nowNanos);
         }
+        if (nowNanos >= nextVerificationNanos) {
+            nextVerificationNanos = nowNanos + VERIFICATION_INTERVAL_NANOS;
+            updateProbing();
+            verifyWindows(nowNanos);
+        }
         if (ownSample.offset() > 0 && nowNanos >= nextSendNanos) {
             nextSendNanos = nowNanos + SEND_INTERVAL_NANOS;
-            sendSample();
+            sendSample(nowNanos);
         }
     }
 
-    private void sendSample() {
+    private void updateProbing() {
+        digest.setWritesProbes(isSecondLevelActive());
+    }
+
+    private boolean isSecondLevelActive() {
+        return context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL);
+    }
+
+    private void verifyWindows(long nowNanos) {
+        if (damageOffset < 0 && !digest.verifyNextWindowPages()) {
+            damageOffset = state.getOffset();
+            damageNanos = nowNanos;
+            recordMismatch(nowNanos);
+        }
+        isOutvoted |= damageOffset >= 0
+                && (areRecordsConfirmed() || nowNanos - damageNanos > RECORD_COMPARISON_TIMEOUT_NANOS);
+    }
+
+    private boolean areRecordsConfirmed() {
+        return isIntervalConfirmed && !hasUnconfirmedInterval && ownSample.offset() >= damageOffset;
+    }
+
+    private void sendSample(long nowNanos) {
         for (NodeAddress node : context.getLayout().getHolders(partition)) {
             if (node.id() != context.config().nodeId() && context.messenger().isWritable(node.id())) {
-                context.messenger()
+                ByteWriter body = context.messenger()
                         .beginMessage(PeerMessageType.DIGEST_SAMPLE, node.id(), partition)
                         .writeVarLong(ownSample.offset())
                         .writeLong(ownSample.value())
                         .writeBoolean(isCopy);
+                if (isSecondLevelActive()) {
+                    body.writeBoolean(findQuarantineReason(nowNanos) != null).writeLong(digest.getSampleRecordHash());
+                }
                 context.messenger().endMessage();
             }
         }
@@ -113,14 +222,22 @@ public final class DigestComparison {
         List<Sample> independentSamples =
                 votes.stream().filter(vote -> !vote.isCopy()).map(Vote::sample).toList();
         boolean isContradicted = votes.stream().anyMatch(vote -> !vote.sample().equals(ownSample));
+        isIntervalConfirmed |= votes.stream()
+                .anyMatch(vote -> !vote.isCopy() && Objects.equals(vote.recordHash(), digest.getSampleRecordHash()));
         if ((!isContradicted && votes.size() >= 2) || (!isCopy && independentSamples.contains(ownSample))) {
             isCopy = false;
-            hasMismatch = false;
-            isOutvoted = false;
+            isIntervalConfirmed = true;
+            hasUnconfirmedInterval = false;
+            // No sample need cover the damaged total.
+            hasMismatch &= damageOffset >= 0;
+            isOutvoted &= damageOffset >= 0;
         } else if (isContradicted) {
             isOutvoted |= Set.copyOf(independentSamples).size() < independentSamples.size()
                     && !independentSamples.contains(ownSample);
             recordMismatch(isOutvoted ? nowNanos : nowNanos + CONFIRMATION_TIMEOUT_NANOS);
+        } else if (isCopy && votes.stream().anyMatch(Vote::isQuarantined)) {
+            // The replica that contradicts the source may be down.
+            recordMismatch(nowNanos);
         }
     }
 

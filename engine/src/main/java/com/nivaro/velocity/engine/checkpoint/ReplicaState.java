@@ -5,11 +5,14 @@ import com.nivaro.velocity.engine.context.TrackedStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +35,18 @@ public final class ReplicaState implements AutoCloseable {
     private final TrackedStorage storage;
     private final Listener listener;
 
+    private final ReplicaFlagWriter flagWriter;
+    private final Set<ReplicaFlag> flags = EnumSet.noneOf(ReplicaFlag.class);
     private PartitionState state;
     private Checkpointer checkpointer;
     private BackupRecorder backupRecorder;
     private DigestComparison digestComparison;
     private @Nullable String quarantineReason;
+
+    /** See {@link RestoredCheckpoint#loadFailure}. */
+    private @Nullable String loadFailure;
+
+    private boolean hasSuspectDeltas;
     private int fetchSourceNodeId = NodeAddress.NO_NODE;
     private boolean fetchRunning;
 
@@ -54,7 +64,11 @@ public final class ReplicaState implements AutoCloseable {
         this.storage = storage;
         this.listener = listener;
         state = checkpoint.state();
-        attachState(checkpoint.point().index(), false, nowNanos);
+        loadFailure = checkpoint.loadFailure();
+        flagWriter = new ReplicaFlagWriter(storage, nowNanos);
+        hasSuspectDeltas = storage.getRecoveredFlags().contains(ReplicaFlag.SUSPECT_DELTAS);
+        attachState(checkpoint.point().index(), storage.getRecoveredFlags(), nowNanos);
+        quarantineReason = findQuarantineReason(nowNanos);
     }
 
     public PartitionState getState() {
@@ -69,9 +83,14 @@ public final class ReplicaState implements AutoCloseable {
         return digestComparison;
     }
 
-    /** Returns why nothing may be answered from the state, which may have diverged, or null. */
+    /** Returns why nothing may be answered from the state, which may have diverged or be missing, or null. */
     public @Nullable String getQuarantineReason() {
         return quarantineReason;
+    }
+
+    /** Returns whether the checkpoint could not be loaded, so that the state is empty and no entry may be applied. */
+    public boolean isStateMissing() {
+        return loadFailure != null;
     }
 
     public TrackedStorage getStorage() {
@@ -102,11 +121,14 @@ public final class ReplicaState implements AutoCloseable {
     }
 
     public void poll(long nowNanos) {
-        if (fetchSourceNodeId != NodeAddress.NO_NODE && checkpointer.isIdle()) {
+        if (fetchSourceNodeId != NodeAddress.NO_NODE && checkpointer.isIdle() && flagWriter.isIdle()) {
             startFetch();
         }
         if (!fetchRunning) {
             updateQuarantine(nowNanos);
+            storeFlags(nowNanos);
+            // A restart from the checkpoint before a divergence repairs it, and a lagging third replica needs the log.
+            checkpointer.setPaused(quarantineReason != null);
             checkpointer.poll(nowNanos);
             backupRecorder.poll(nowNanos);
         }
@@ -126,7 +148,7 @@ public final class ReplicaState implements AutoCloseable {
     private void updateQuarantine(long nowNanos) {
         digestComparison.poll(nowNanos);
         String previousReason = quarantineReason;
-        quarantineReason = digestComparison.findQuarantineReason(nowNanos);
+        quarantineReason = findQuarantineReason(nowNanos);
         if (quarantineReason != null && previousReason == null) {
             listener.onStateUnusable(new VelocityException(ErrorCode.NO_QUORUM, quarantineReason));
             backupRecorder.abortRecording("it is quarantined");
@@ -135,8 +157,25 @@ public final class ReplicaState implements AutoCloseable {
         }
     }
 
-    private void attachState(long checkpointIndex, boolean isCopy, long nowNanos) {
-        digestComparison = new DigestComparison(context, partition, raft, state.getDigest(), isCopy);
+    private @Nullable String findQuarantineReason(long nowNanos) {
+        return loadFailure == null
+                ? digestComparison.findQuarantineReason(nowNanos)
+                : "the checkpoint is damaged or cannot be loaded, and is kept until a peer's copy has replaced it: "
+                        + loadFailure;
+    }
+
+    private void storeFlags(long nowNanos) {
+        hasSuspectDeltas |= digestComparison.hasSuspectDeltas();
+        flags.clear();
+        digestComparison.addFlags(flags);
+        if (hasSuspectDeltas) {
+            flags.add(ReplicaFlag.SUSPECT_DELTAS);
+        }
+        flagWriter.poll(flags, nowNanos);
+    }
+
+    private void attachState(long checkpointIndex, Set<ReplicaFlag> initialFlags, long nowNanos) {
+        digestComparison = new DigestComparison(context, partition, raft, state, initialFlags, nowNanos);
         quarantineReason = null;
         context.schemas().adoptApplied(state.getSchema());
         checkpointer = new Checkpointer(context, raft, state, storage, checkpointIndex, nowNanos);
@@ -155,6 +194,7 @@ public final class ReplicaState implements AutoCloseable {
         int sourceNodeId = fetchSourceNodeId;
         fetchSourceNodeId = NodeAddress.NO_NODE;
         fetchRunning = true;
+        flagWriter.invalidateFlags();
         checkpointer.refuseWaiters(createFetchRefusal());
         listener.onStateUnusable(createFetchRefusal());
         storage.fetchCheckpoint(sourceNodeId, raft.getMinimumFetchIndex(), this::completeFetch);
@@ -171,7 +211,10 @@ public final class ReplicaState implements AutoCloseable {
         } else {
             state.close();
             state = checkpoint.state();
-            attachState(checkpoint.point().index(), true, nowNanos);
+            loadFailure = null;
+            DigestComparison previous = digestComparison;
+            attachState(checkpoint.point().index(), Set.of(ReplicaFlag.COPIED), nowNanos);
+            digestComparison.adoptVotes(previous);
             listener.onStateUsable(nowNanos);
             raft.installCheckpoint(checkpoint.point(), nowNanos);
             context.host().getObserver().addFetchedCheckpoint();

@@ -5,10 +5,12 @@ import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +31,16 @@ public final class TrackedStorage implements PartitionStorage {
     @Override
     public LogStorage getLog() {
         return storage.getLog();
+    }
+
+    @Override
+    public Set<ReplicaFlag> getRecoveredFlags() {
+        return storage.getRecoveredFlags();
+    }
+
+    @Override
+    public void writeFlags(Set<ReplicaFlag> flags, Consumer<Boolean> callback) {
+        storage.writeFlags(flags, trackWork(callback));
     }
 
     @Override

@@ -2,9 +2,11 @@ package com.nivaro.velocity.engine.host;
 
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +42,15 @@ public interface PartitionStorage {
 
     /** Returns whether damage has been found in the checkpoint, until {@link #fetchCheckpoint} replaces it. */
     boolean hasDamage();
+
+    /** Returns the flags that were stored when the replica was opened. */
+    Set<ReplicaFlag> getRecoveredFlags();
+
+    /**
+     * Replaces the stored flags durably, and reports whether it succeeded. {@link #fetchCheckpoint} adds {@link
+     * ReplicaFlag#COPIED} before it replaces the checkpoint, and must not run at the same time.
+     */
+    void writeFlags(Set<ReplicaFlag> flags, Consumer<Boolean> callback);
 
     /** Describes work on the files that has failed, until the same kind of work succeeds. */
     default @Nullable String findFailure() {

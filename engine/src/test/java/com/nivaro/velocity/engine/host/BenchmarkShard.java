@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -19,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -152,6 +154,16 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     @Override
     public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
         throw new UnsupportedOperationException("no replica of the benchmark lags");
+    }
+
+    @Override
+    public Set<ReplicaFlag> getRecoveredFlags() {
+        return Set.of();
+    }
+
+    @Override
+    public void writeFlags(Set<ReplicaFlag> flags, Consumer<Boolean> callback) {
+        callback.accept(true);
     }
 
     @Override

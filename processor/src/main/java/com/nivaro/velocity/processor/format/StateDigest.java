@@ -25,7 +25,7 @@ public final class StateDigest {
     private long sampleValue;
     private long mismatchCount;
     private @Nullable WindowAccess windows;
-    private boolean writesProbes;
+    private boolean writesProbes = true;
 
     /** The number of samples since this instance was created. */
     private long sampleCount;

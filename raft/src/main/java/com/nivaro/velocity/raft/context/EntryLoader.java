@@ -35,9 +35,14 @@ public final class EntryLoader {
     public @Nullable EntryBatch loadBatch(long firstIndex, long maxIndex) {
         RaftLog log = context.log;
         int maxBytes = context.options.sizeLimits().batchBytes();
-        List<LogEntry> entries = loadedEntries;
+        // Unless they are committed, they may have been replaced since the read began.
+        List<LogEntry> entries = loadedEntries.isEmpty()
+                ? loadedEntries
+                : loadedEntries.stream()
+                        .takeWhile(entry -> entry.index() <= maxIndex && log.containsEntry(entry))
+                        .toList();
         loadedEntries = List.of();
-        if (firstIndex >= log.getFirstMemoryIndex()) {
+        if (log.isResident(firstIndex)) {
             entries = log.listEntries(firstIndex, maxIndex, maxBytes);
         } else if (entries.isEmpty() || entries.getFirst().index() != firstIndex) {
             startRead(firstIndex, maxBytes);
@@ -51,12 +56,11 @@ public final class EntryLoader {
             return;
         }
         isReading = true;
-        // Entries that have left memory are committed and durable; later ones may be replaced during the read.
-        long stableCount = context.log.getFirstMemoryIndex() - firstIndex;
+        boolean isCommitted = firstIndex <= context.log.getCommitIndex();
         context.storage.readEntries(firstIndex, maxBytes, entries -> {
             isReading = false;
-            loadedEntries = entries.subList(0, (int) Math.min(entries.size(), stableCount));
-            if (entries.isEmpty()) {
+            loadedEntries = entries;
+            if (entries.isEmpty() && isCommitted) {
                 missingIndex = Math.max(missingIndex, firstIndex);
             }
             context.requestPoll();

@@ -22,6 +22,9 @@ public final class OwnershipPenalty {
 
     private static final int SHORTAGE = 1 << 20;
 
+    /** Such an owner only passes its log on. */
+    private static final int STATE_MISSING = 1 << 21;
+
     /** Only followers report it, since it is no reason to give up ownership. A shortage outranks it. */
     private static final int CATCHING_UP = UNREACHABLE_PEER;
 
@@ -37,6 +40,11 @@ public final class OwnershipPenalty {
 
     OwnershipPenalty(ReplicaContext context) {
         this.context = context;
+    }
+
+    /** Returns whether the replica that has reported {@code value} has no state; see {@link RaftHost#isStateMissing}. */
+    public static boolean indicatesMissingState(int value) {
+        return (value & STATE_MISSING) != 0;
     }
 
     public int getCurrentValue() {
@@ -68,6 +76,7 @@ public final class OwnershipPenalty {
         currentValue |=
                 Math.min(context.host.getUnreachableSourceCount() * UNREACHABLE_SOURCE, DAMAGE - UNREACHABLE_SOURCE);
         currentValue |= context.host.hasDamagedCheckpoint() ? DAMAGE : 0;
+        currentValue |= context.host.isStateMissing() ? STATE_MISSING : 0;
         for (int voterId : context.getConfiguration().getVoterIds()) {
             currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }

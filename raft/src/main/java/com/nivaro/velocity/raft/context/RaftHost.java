@@ -65,6 +65,14 @@ public interface RaftHost {
         return false;
     }
 
+    /**
+     * Returns whether the stored checkpoint could not be loaded, until {@link #fetchCheckpoint} has replaced it. The
+     * replica then replicates and votes, but applies and proposes nothing. It implies {@link #hasDamagedCheckpoint}.
+     */
+    default boolean isStateMissing() {
+        return false;
+    }
+
     /** Returns whether applying more would exhaust the memory. A follower then pauses, and the owner continues. */
     default boolean isApplyBlocked() {
         return false;

@@ -44,6 +44,22 @@ public record RaftOptions(
         /** Steps grow with the time between polls, which leaves the replica about a quarter of a busy shard. */
         private static final int CATCH_UP_NANOS_PER_BYTE = 80;
 
+        /** Returns these limits, lowered so that one replica's entries take about {@code memoryBytes} at most. */
+        public SizeLimits fitToMemory(long memoryBytes) {
+            int fittedTailBytes = (int) Math.min(tailBytes, memoryBytes / 4);
+            int fittedInFlightBytes = (int) Math.min(inFlightBytes, memoryBytes / 8);
+            // Entries in flight count twice: beyond the backlog, and until they are durable.
+            long fittedBacklogBytes = memoryBytes - fittedTailBytes - 2L * fittedInFlightBytes;
+            return new SizeLimits(
+                    Math.min(batchBytes, fittedInFlightBytes), fittedInFlightBytes, applyBytes, fittedTailBytes, (int)
+                            Math.min(backlogBytes, fittedBacklogBytes));
+        }
+
+        /** Returns the size of unapplied entries beyond which durable ones leave memory. */
+        public long getMaxResidentBytes() {
+            return (long) backlogBytes + inFlightBytes;
+        }
+
         public int getInFlightBytes(boolean isCatchingUp) {
             return isCatchingUp ? Math.ceilDiv(inFlightBytes, CATCH_UP_IN_FLIGHT_DIVISOR) : inFlightBytes;
         }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The log starts after a base, the checkpoint that was recovered or installed last. Stored entries at or before the
  * base are never used: the checkpoint may have overtaken them before their replacements were durable. Memory holds
- * every entry that is not yet both applied and durable, and a bounded tail of the others.
+ * every entry that is not yet durable, a bounded part of the unapplied ones, and a bounded tail of the others.
  */
 public final class RaftLog {
     /** The result of {@link #merge}. */
@@ -26,9 +26,6 @@ public final class RaftLog {
 
     private static final int INITIAL_CAPACITY = 64;
 
-    /** Counted per entry beside its payload, so that limits in bytes also bound the number of entries. */
-    private static final int ENTRY_OVERHEAD_BYTES = 64;
-
     public final ConfigurationHistory configurations;
 
     private final LogStorage storage;
@@ -37,6 +34,10 @@ public final class RaftLog {
     private final TreeMap<Long, Long> epochByFirstIndex = new TreeMap<>();
     private @Nullable LogEntry[] entries = new LogEntry[INITIAL_CAPACITY];
     private long[] writeSequences = new long[INITIAL_CAPACITY];
+
+    /** What each entry counts in {@link #unappliedBytes}, also after it has left memory. */
+    private int[] sizes = new int[INITIAL_CAPACITY];
+
     private long baseIndex;
     private long firstMemoryIndex;
     private long lastIndex;
@@ -45,7 +46,11 @@ public final class RaftLog {
     private long commitIndex;
     private long appliedIndex;
     private long unappliedBytes;
+    private long residentUnappliedBytes;
     private long tailBytes;
+
+    /** {@link #evictUnappliedEntries} has considered the entries through this index. */
+    private long evictionIndex;
 
     public RaftLog(
             RecoveryPoint checkpoint,
@@ -65,6 +70,9 @@ public final class RaftLog {
                 if (entry.epoch() < lastEpoch) {
                     break;
                 }
+                while (entry.isGap() && lastIndex + 1 < entry.index()) {
+                    addToMemory(LogEntry.createGap(lastIndex + 1, entry.epoch()), 0);
+                }
                 addToMemory(entry, 0);
             }
         }
@@ -80,6 +88,16 @@ public final class RaftLog {
 
     public long getFirstMemoryIndex() {
         return firstMemoryIndex;
+    }
+
+    /** Returns whether the entry at {@code index} is in memory. */
+    public boolean isResident(long index) {
+        return index >= firstMemoryIndex && index <= lastIndex && entries[getSlot(index)] != null;
+    }
+
+    /** Returns whether {@code entry}, which was read from storage, is in this log. */
+    public boolean containsEntry(LogEntry entry) {
+        return entry.index() > baseIndex && entry.index() <= lastIndex && getEpoch(entry.index()) == entry.epoch();
     }
 
     public long getLastIndex() {
@@ -133,7 +151,7 @@ public final class RaftLog {
     public List<LogEntry> listEntries(long firstIndex, long maxIndex, int maxBytes) {
         List<LogEntry> result = new ArrayList<>();
         long byteCount = 0;
-        for (long index = firstIndex; index <= maxIndex; index++) {
+        for (long index = firstIndex; index <= maxIndex && isResident(index); index++) {
             LogEntry entry = getEntry(index);
             byteCount += entry.payload().length;
             if (byteCount > maxBytes && index > firstIndex) {
@@ -184,18 +202,39 @@ public final class RaftLog {
         commitIndex = Math.max(commitIndex, index);
     }
 
-    /** Marks the next committed entry as applied, and returns it. */
+    /** Marks the next committed entry, which is in memory, as applied, and returns it. */
     public LogEntry takeNextToApply() {
-        LogEntry entry = getEntry(++appliedIndex);
-        unappliedBytes -= getSize(entry);
-        tailBytes += getSize(entry);
+        LogEntry entry = getEntry(appliedIndex + 1);
+        advanceAppliedIndex();
         return entry;
     }
 
     public void trimTail() {
         while (tailBytes > maxTailBytes && firstMemoryIndex <= Math.min(appliedIndex, durableIndex)) {
-            tailBytes -= getSize(getEntry(firstMemoryIndex));
+            tailBytes -= getResidentBytes(firstMemoryIndex);
             entries[getSlot(firstMemoryIndex++)] = null;
+        }
+    }
+
+    /** Drops the entries that have become durable since the last call, while the unapplied ones exceed {@code maxBytes}. */
+    public void evictUnappliedEntries(long maxBytes) {
+        for (long index = Math.max(evictionIndex, appliedIndex) + 1;
+                index <= durableIndex && residentUnappliedBytes > maxBytes;
+                index++) {
+            residentUnappliedBytes -= getResidentBytes(index);
+            entries[getSlot(index)] = null;
+        }
+        evictionIndex = durableIndex;
+    }
+
+    /** Takes an unapplied entry that was read from storage back into memory, unless it has been replaced. */
+    public void restoreEntry(LogEntry entry) {
+        if (entry.index() > appliedIndex && containsEntry(entry) && !isResident(entry.index())) {
+            int slot = getSlot(entry.index());
+            unappliedBytes += entry.getMemoryBytes() - sizes[slot];
+            residentUnappliedBytes += entry.getMemoryBytes();
+            entries[slot] = entry;
+            sizes[slot] = entry.getMemoryBytes();
         }
     }
 
@@ -208,7 +247,7 @@ public final class RaftLog {
         if (point.index() <= lastIndex && !conflictsWith(point.index(), point.epoch())) {
             advanceCommitIndex(point.index());
             while (appliedIndex < point.index()) {
-                takeNextToApply();
+                advanceAppliedIndex();
             }
         } else {
             startAt(point);
@@ -216,7 +255,15 @@ public final class RaftLog {
         }
     }
 
+    private void advanceAppliedIndex() {
+        appliedIndex++;
+        unappliedBytes -= sizes[getSlot(appliedIndex)];
+        residentUnappliedBytes -= getResidentBytes(appliedIndex);
+        tailBytes += getResidentBytes(appliedIndex);
+    }
+
     private void startAt(RecoveryPoint point) {
+        sizes = new int[INITIAL_CAPACITY];
         entries = new LogEntry[INITIAL_CAPACITY];
         writeSequences = new long[INITIAL_CAPACITY];
         baseIndex = point.index();
@@ -227,6 +274,8 @@ public final class RaftLog {
         commitIndex = baseIndex;
         appliedIndex = baseIndex;
         unappliedBytes = 0;
+        residentUnappliedBytes = 0;
+        evictionIndex = baseIndex;
         tailBytes = 0;
         epochByFirstIndex.clear();
         epochByFirstIndex.put(baseIndex, lastEpoch);
@@ -241,9 +290,7 @@ public final class RaftLog {
         if (index == lastIndex) {
             return lastEpoch;
         }
-        return index >= firstMemoryIndex
-                ? getEntry(index).epoch()
-                : findEpochRun(index).getValue();
+        return isResident(index) ? getEntry(index).epoch() : findEpochRun(index).getValue();
     }
 
     private Map.Entry<Long, Long> findEpochRun(long index) {
@@ -261,23 +308,27 @@ public final class RaftLog {
         if (entry.epoch() != lastEpoch) {
             epochByFirstIndex.put(entry.index(), entry.epoch());
         }
-        if (entry.payload()[0] == EntryType.CONFIGURATION) {
+        if (!entry.isGap() && entry.isConfiguration()) {
             configurations.addEntry(entry, appliedIndex);
         }
         lastIndex = entry.index();
         lastEpoch = entry.epoch();
-        entries[getSlot(lastIndex)] = entry;
+        entries[getSlot(lastIndex)] = entry.isGap() ? null : entry;
         writeSequences[getSlot(lastIndex)] = writeSequence;
-        unappliedBytes += getSize(entry);
+        sizes[getSlot(lastIndex)] = entry.getMemoryBytes();
+        unappliedBytes += entry.getMemoryBytes();
+        residentUnappliedBytes += getResidentBytes(lastIndex);
     }
 
     private void truncateFrom(long index) {
         lastEpoch = getEpoch(index - 1);
         while (lastIndex >= index) {
-            unappliedBytes -= getSize(getEntry(lastIndex));
+            unappliedBytes -= sizes[getSlot(lastIndex)];
+            residentUnappliedBytes -= getResidentBytes(lastIndex);
             entries[getSlot(lastIndex--)] = null;
         }
         durableIndex = Math.min(durableIndex, lastIndex);
+        evictionIndex = Math.min(evictionIndex, lastIndex);
         epochByFirstIndex.tailMap(index).clear();
         configurations.truncateFrom(index);
     }
@@ -285,13 +336,16 @@ public final class RaftLog {
     private void doubleCapacity() {
         @Nullable LogEntry[] newEntries = new LogEntry[2 * entries.length];
         long[] newSequences = new long[newEntries.length];
+        int[] newSizes = new int[newEntries.length];
         for (long index = firstMemoryIndex; index <= lastIndex; index++) {
             int slot = (int) (index & (newEntries.length - 1));
             newEntries[slot] = entries[getSlot(index)];
             newSequences[slot] = writeSequences[getSlot(index)];
+            newSizes[slot] = sizes[getSlot(index)];
         }
         entries = newEntries;
         writeSequences = newSequences;
+        sizes = newSizes;
     }
 
     private LogEntry getEntry(long index) {
@@ -302,7 +356,7 @@ public final class RaftLog {
         return (int) (index & (entries.length - 1));
     }
 
-    private static int getSize(LogEntry entry) {
-        return entry.payload().length + ENTRY_OVERHEAD_BYTES;
+    private int getResidentBytes(long index) {
+        return entries[getSlot(index)] == null ? 0 : sizes[getSlot(index)];
     }
 }

@@ -7,7 +7,8 @@ import java.util.List;
  * What a replica finds on disk at start. All of it is durable.
  *
  * @param hardState the bytes last passed to {@link LogStorage#saveHardState}; empty if none survived
- * @param entries consecutive entries that continue the replica's checkpoint
+ * @param entries consecutive entries that continue the replica's checkpoint; a {@link LogEntry#createGap} stands for
+ *     those that stay on disk
  * @param suspensionPeerId what the marker holds from {@link LogStorage#setSuspended}, or {@code NO_NODE}
  * @param fileIdentity changes when the log's files are copied
  */

@@ -94,7 +94,10 @@ public final class FollowerRole implements Role {
             return;
         }
         context.rounds.startPiggybackedRound(context.nowNanos);
-        boolean isEligible = context.isHealthy() && backlogBytes <= limits.applyBytes();
+        // The size of entries that recovery has left on disk is unknown.
+        boolean isEligible = context.isHealthy()
+                && backlogBytes <= limits.applyBytes()
+                && (backlogBytes == 0 || log.isResident(log.getCommitIndex()));
         int flags = (isUrgent ? Acknowledgement.URGENT : 0)
                 | (rejectionHint != null ? Acknowledgement.REJECTED : 0)
                 | (context.isVerified ? Acknowledgement.VERIFIED : 0)

@@ -71,7 +71,7 @@ public final class Handover {
         if (target == null
                 || target.nodeId != follower.nodeId
                 || follower.getVerifiedMatchIndex() < lastIndex
-                || context.log.getAppliedIndex() < lastIndex
+                || (context.log.getAppliedIndex() < lastIndex && !context.host.isStateMissing())
                 || context.activeNanos < nextSignalNanos) {
             return false;
         }

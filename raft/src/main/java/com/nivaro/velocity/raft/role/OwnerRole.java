@@ -1,5 +1,6 @@
 package com.nivaro.velocity.raft.role;
 
+import com.nivaro.velocity.raft.context.OwnershipPenalty;
 import com.nivaro.velocity.raft.context.ReplicaContext;
 import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.EntryType;
@@ -41,7 +42,7 @@ public final class OwnerRole implements Role {
 
     /** After a handover all earlier entries are applied, so commands need not wait for the epoch's first commit. */
     public boolean canPropose() {
-        return log.getAppliedIndex() >= epochStartIndex - 1 && !handover.isActive();
+        return log.getAppliedIndex() >= epochStartIndex - 1 && !handover.isActive() && !context.host.isStateMissing();
     }
 
     /** Follows a change of the configuration or the map. */
@@ -78,8 +79,12 @@ public final class OwnerRole implements Role {
         return follower.getMask() == 0 && isConfigurationCommitted() && provenRound >= nonceRound;
     }
 
-    /** Returns whether the voters other than {@code nodeId} are all current, and can do without it for a while. */
+    /** Returns whether the voters other than {@code nodeId} are all current, and can do without it for a while, or it serves nothing anyway. */
     public boolean canSpareFollower(int nodeId) {
+        FollowerProgress spared = findFollower(nodeId);
+        if (spared != null && OwnershipPenalty.indicatesMissingState(spared.getPenalty())) {
+            return true;
+        }
         return Arrays.stream(followers)
                 .allMatch(follower -> follower.nodeId == nodeId || follower.getMask() == 0 || follower.canTakeOver());
     }

@@ -19,7 +19,6 @@ import com.nivaro.velocity.protocol.frame.FrameBuffer;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
-import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.network.FrameHandler;
 import com.nivaro.velocity.server.network.NetworkContext;
@@ -30,6 +29,7 @@ import com.nivaro.velocity.server.network.link.PeerLinks;
 import com.nivaro.velocity.server.network.link.ShardMailbox;
 import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.security.Caller;
+import com.nivaro.velocity.server.storage.LogMemory;
 import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
@@ -142,7 +142,7 @@ public final class ShardThread implements ShardHost {
                 shardIndex,
                 config.shardCount(),
                 new SecureRandom().nextLong(),
-                RaftOptions.DEFAULTS,
+                LogMemory.createRaftOptions(context.getLayout().getPartitionCount()),
                 EngineOptions.DEFAULTS);
         shard = new Shard(shardConfig, this, partitions);
         shard.updateSchema(context.view().getSchema());

@@ -70,7 +70,12 @@ public final class CheckpointTransfers {
         }
     }
 
-    /** Returns whether a checkpoint was installed; if not, the store is unchanged. Blocks. */
+    /** Counts a received checkpoint that has replaced a store. */
+    void recordInstallation(boolean isRepair) {
+        repairCount.addAndGet(isRepair ? 1 : 0);
+    }
+
+    /** Returns whether a checkpoint was received and verified. The store is unchanged. Blocks. */
     boolean fetchCheckpoint(StoredPartition target, int sourceNodeId, long minimumIndex) throws InterruptedException {
         List<Semaphore> acquired = new ArrayList<>();
         try {
@@ -109,15 +114,13 @@ public final class CheckpointTransfers {
                     .writeInt(target.partition())
                     .toByteArray());
             NodeHello.requireAcceptance(NodeSocket.readFrame(input, NodeHello.MAX_FRAME_BYTES));
-            boolean isRepair = target.store().hasDamage();
             Pacer pacer = createPacer(target, context.config().nodeId());
-            boolean isInstalled = target.store().receiveCheckpoint(input, output, minimumIndex, pacer) != null;
-            if (isInstalled) {
+            boolean isReceived = target.store().receiveCheckpoint(input, output, minimumIndex, pacer);
+            if (isReceived) {
                 timeouts.recordSuccess(sourceNodeId);
-                repairCount.addAndGet(isRepair ? 1 : 0);
                 LOGGER.info("received a checkpoint of partition {} from node {}", target.partition(), sourceNodeId);
             }
-            return isInstalled;
+            return isReceived;
         } catch (IOException | MalformedDataException failure) {
             if (failure instanceof SocketTimeoutException) {
                 timeouts.recordExpiry(sourceNodeId, timeoutMillis);

@@ -11,8 +11,8 @@ import com.nivaro.velocity.server.threads.FatalErrors;
 import com.nivaro.velocity.server.threads.NodeThreads;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
+import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.file.CachedFile;
-import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.WalOptions;
 import com.nivaro.velocity.storage.wal.WalScan;
@@ -82,13 +82,13 @@ public final class NodeRecovery {
         Future<WalScan> scan;
         try (ExecutorService thread = Executors.newSingleThreadExecutor(NodeThreads.createFactory("log-recovery"))) {
             scan = thread.submit(() -> WalScan.scanDirectory(createLogOptions(config, logDirectory), scannedPositions));
-            runInParallel(
-                    List.copyOf(checkpoints.partitions().values()),
-                    stored -> restoreState(storage, stored, checkpoints));
+            runInParallel(List.copyOf(checkpoints.partitions().values()), stored -> restoreState(stored, checkpoints));
+        }
+        if (scan.state() == Future.State.SUCCESS) {
+            reopenQuarantinedStores(storage, checkpoints, scan.resultNow());
         }
         Map<Integer, LogPosition> positions = listPositions(config, checkpoints, metadata);
-        // After the reset of a damaged store, the scan has kept too few entries. A repeated scan also reports a
-        // failure.
+        // A reopened store has another position. A repeated scan also reports a failure.
         return positions.equals(scannedPositions) && scan.state() == Future.State.SUCCESS
                 ? WriteAheadLog.open(scan.resultNow(), FatalErrors::haltProcess)
                 : openLog(config, logDirectory, positions);
@@ -109,7 +109,7 @@ public final class NodeRecovery {
     public static void restorePartition(
             NodeConfig config, Schema schema, CheckpointStorage storage, int partition, Checkpoints checkpoints)
             throws IOException {
-        restoreState(storage, openStore(config, schema, storage, partition), checkpoints);
+        restoreState(openStore(config, schema, storage, partition), checkpoints);
     }
 
     private static StoredPartition openStore(NodeConfig config, Schema schema, CheckpointStorage storage, int partition)
@@ -118,21 +118,27 @@ public final class NodeRecovery {
                 partition, config.layout().getPartitionCount(), schema, storage.openPartition(partition));
     }
 
-    private static void restoreState(CheckpointStorage storage, StoredPartition opened, Checkpoints checkpoints)
-            throws IOException {
-        int partition = opened.partition();
-        StoredPartition stored = opened;
-        RestoredCheckpoint state;
-        try {
-            state = stored.restoreCheckpoint();
-        } catch (DamagedStoreException damage) {
-            // The replica catches up from a peer.
-            stored = new StoredPartition(
-                    partition, opened.partitionCount(), opened.schema(), storage.resetPartition(partition, damage));
-            state = stored.restoreCheckpoint();
+    private static void restoreState(StoredPartition stored, Checkpoints checkpoints) throws IOException {
+        RestoredCheckpoint state = stored.recoverCheckpoint();
+        checkpoints.partitions().put(stored.partition(), stored);
+        RestoredCheckpoint replaced = checkpoints.states().put(stored.partition(), state);
+        if (replaced != null) {
+            replaced.state().close();
         }
-        checkpoints.partitions().put(partition, stored);
-        checkpoints.states().put(partition, state);
+    }
+
+    /** A replica that has received nothing since its reset tries its former files again, which may be the last copy. */
+    private static void reopenQuarantinedStores(CheckpointStorage storage, Checkpoints checkpoints, WalScan scan)
+            throws IOException {
+        runInParallel(List.copyOf(checkpoints.partitions().values()), stored -> {
+            int partition = stored.partition();
+            PartitionStore store =
+                    scan.hasEntries(partition) ? stored.store() : storage.reopenQuarantinedStore(partition);
+            if (!store.equals(stored.store())) {
+                restoreState(
+                        new StoredPartition(partition, stored.partitionCount(), stored.schema(), store), checkpoints);
+            }
+        });
     }
 
     private static Map<Integer, LogPosition> listPositions(
@@ -154,7 +160,8 @@ public final class NodeRecovery {
                 directory,
                 MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()),
                 WalOptions.DEFAULT_SEGMENT_BYTES,
-                config.walSizeLimitBytes());
+                config.walSizeLimitBytes(),
+                LogMemory.getRecoveryBytes());
     }
 
     private static <T> void runInParallel(List<T> partitions, PartitionTask<T> task) throws IOException {

@@ -5,20 +5,20 @@ import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
 import com.nivaro.velocity.storage.file.BatchReads;
 import com.nivaro.velocity.storage.file.DeferredReads;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,13 +27,13 @@ import org.slf4j.LoggerFactory;
 /** Gives a shard non-blocking access to the files of one replica. No I/O error ends the node. */
 public final class ReplicaStorage implements PartitionStorage {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReplicaStorage.class);
-    private static final Duration RESTORE_RETRY_DELAY = Duration.ofSeconds(1);
     private static final int MAINTENANCE_RETRY_FACTOR = 20;
 
     private enum Work {
         CHECKPOINT("write a checkpoint"),
         RESTORE("load a copied checkpoint"),
         LOOKUP("read stored records"),
+        FLAGS("store the result of a comparison of replicas"),
         MAINTENANCE("merge stored records");
 
         final String description;
@@ -52,6 +52,7 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     private final StoredPartition stored;
+    private final Set<ReplicaFlag> recoveredFlags;
     private final LogStorage log;
     private final StorageThreads threads;
     private final CheckpointTransfers transfers;
@@ -70,6 +71,7 @@ public final class ReplicaStorage implements PartitionStorage {
             BackupServer backups,
             Executor shardExecutor) {
         this.stored = stored;
+        recoveredFlags = stored.store().getFlagFiles().readFlags();
         this.log = log;
         this.threads = threads;
         this.transfers = transfers;
@@ -86,6 +88,20 @@ public final class ReplicaStorage implements PartitionStorage {
     @Override
     public boolean hasDamage() {
         return stored.store().hasDamage();
+    }
+
+    @Override
+    public Set<ReplicaFlag> getRecoveredFlags() {
+        return recoveredFlags;
+    }
+
+    @Override
+    public void writeFlags(Set<ReplicaFlag> flags, Consumer<Boolean> callback) {
+        threads.lookupPool.execute(() -> {
+            boolean isDurable =
+                    tryRun(Work.FLAGS, () -> stored.store().getFlagFiles().writeFlags(flags));
+            shardExecutor.execute(() -> callback.accept(isDurable));
+        });
     }
 
     @Override
@@ -143,6 +159,8 @@ public final class ReplicaStorage implements PartitionStorage {
         threads.checkpointPool.execute(() -> {
             boolean isDurable = tryRun(Work.CHECKPOINT, () -> stored.store().writeCheckpoint(point, cut));
             if (isDurable) {
+                // The replica has continued without the copy.
+                failuresByWork.remove(Work.RESTORE);
                 startMaintenance();
             }
             shardExecutor.execute(() -> callback.accept(isDurable));
@@ -153,7 +171,7 @@ public final class ReplicaStorage implements PartitionStorage {
     public void fetchCheckpoint(int sourceNodeId, long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
         threads.fetchPool.execute(() -> {
             if (tryFetchFiles(sourceNodeId, minimumIndex)) {
-                threads.restorePool.execute(() -> restoreFetchedCheckpoint(sourceNodeId, callback));
+                threads.restorePool.execute(() -> restoreFetchedCheckpoint(minimumIndex, callback));
             } else {
                 shardExecutor.execute(() -> callback.accept(null));
             }
@@ -169,22 +187,16 @@ public final class ReplicaStorage implements PartitionStorage {
         }
     }
 
-    /** The files are now ahead of the replica's state, so the fetch cannot be given up. */
-    private void restoreFetchedCheckpoint(int sourceNodeId, Consumer<@Nullable RestoredCheckpoint> callback) {
-        while (!threads.isClosing()) {
-            RestoredCheckpoint restored = tryCompute(Work.RESTORE, stored::restoreCheckpoint);
-            if (restored != null) {
-                failuresByWork.clear();
-                lacksDictionaries.set(true);
-                startMaintenance();
-                shardExecutor.execute(() -> callback.accept(restored));
-                return;
-            }
-            LockSupport.parkNanos(RESTORE_RETRY_DELAY.toNanos());
-            if (hasDamage()) {
-                tryFetchFiles(sourceNodeId, 0);
-            }
+    private void restoreFetchedCheckpoint(long minimumIndex, Consumer<@Nullable RestoredCheckpoint> callback) {
+        boolean isRepair = hasDamage();
+        RestoredCheckpoint restored = tryCompute(Work.RESTORE, () -> stored.installReceivedCheckpoint(minimumIndex));
+        if (restored != null) {
+            transfers.recordInstallation(isRepair);
+            failuresByWork.clear();
+            lacksDictionaries.set(true);
+            startMaintenance();
         }
+        shardExecutor.execute(() -> callback.accept(restored));
     }
 
     private void startMaintenance() {

@@ -1,7 +1,7 @@
 package com.nivaro.velocity.simulator.cluster;
 
 import com.nivaro.velocity.engine.host.ShardObserver;
-import com.nivaro.velocity.processor.format.StateDigest;
+import com.nivaro.velocity.processor.PartitionState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -12,13 +12,23 @@ import java.util.Set;
 public final class Divergences implements ShardObserver {
     private record ReplicaId(int nodeId, int partition) {}
 
-    private final Map<ReplicaId, StateDigest> digests = new HashMap<>();
+    private final Map<ReplicaId, PartitionState> states = new HashMap<>();
     private final Set<Integer> injectedPartitions = new HashSet<>();
 
     /** Makes the replica's digest differ from all others, as a flipped bit in its memory would. */
     public void injectDivergence(int nodeId, int partition) {
+        getStateForInjection(nodeId, partition).getDigest().mixValue(nodeId + 1L);
+    }
+
+    /** Adds the window inputs of the replica's checkpoint to its tables again, which changes no record and no input. */
+    public void repeatWindowInputs(SimulatedNode node, int partition) {
+        PartitionState state = getStateForInjection(node.getId(), partition);
+        node.getDisk().getFiles(partition).store.replayWindowChunks(state::replayWindowChunk);
+    }
+
+    private PartitionState getStateForInjection(int nodeId, int partition) {
         injectedPartitions.add(partition);
-        Objects.requireNonNull(digests.get(new ReplicaId(nodeId, partition))).mixValue(nodeId + 1L);
+        return Objects.requireNonNull(states.get(new ReplicaId(nodeId, partition)));
     }
 
     @Override
@@ -28,7 +38,7 @@ public final class Divergences implements ShardObserver {
         }
     }
 
-    void registerDigest(int nodeId, int partition, StateDigest digest) {
-        digests.put(new ReplicaId(nodeId, partition), digest);
+    void registerState(int nodeId, int partition, PartitionState state) {
+        states.put(new ReplicaId(nodeId, partition), state);
     }
 }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.simulator.cluster;
 
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -7,6 +8,7 @@ import com.nivaro.velocity.raft.quorum.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** What is durable of one replica. */
 final class PartitionFiles {
@@ -17,6 +19,11 @@ final class PartitionFiles {
 
     /** Whether a scrub has found damage, so that no peer can copy the checkpoint. Local reads still succeed. */
     boolean hasDamagedCheckpoint;
+
+    /** Whether the checkpoint has damage that a start finds. */
+    boolean isCheckpointUnloadable;
+
+    Set<ReplicaFlag> flags = Set.of();
 
     private final List<LogEntry> entries = new ArrayList<>();
     private long firstIndex = 1;
@@ -29,6 +36,7 @@ final class PartitionFiles {
     PartitionFiles copy() {
         PartitionFiles copy = new PartitionFiles(store.copy());
         copy.isDamaged = isDamaged;
+        copy.flags = flags;
         copy.entries.addAll(entries);
         copy.firstIndex = firstIndex;
         copy.hardState = hardState;
@@ -80,7 +88,12 @@ final class PartitionFiles {
                 isMarkedVerified ? RecoveredLog.Condition.VERIFIED : RecoveredLog.Condition.UNVERIFIED;
         return new RecoveredLog(
                 hardState,
-                readEntries(store.getPoint().index() + 1, Long.MAX_VALUE),
+                // Some entries are left on disk, as by a start that is short of memory.
+                readEntries(store.getPoint().index() + 1, Long.MAX_VALUE).stream()
+                        .map(entry -> entry.index() % 16 < 13 || entry.isConfiguration()
+                                ? entry
+                                : LogEntry.createGap(entry.index(), entry.epoch()))
+                        .toList(),
                 isDamaged ? RecoveredLog.Condition.LOST : condition,
                 suspensionPeerId);
     }

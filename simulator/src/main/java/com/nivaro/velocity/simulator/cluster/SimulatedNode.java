@@ -2,14 +2,17 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import com.google.common.collect.Sets;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.ShardGauges;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
@@ -124,6 +127,17 @@ public final class SimulatedNode {
 
     public void prepareReboot() {
         submitToShards(Shard::prepareReboot);
+    }
+
+    /** Sets whether the next start fails to load the checkpoint of {@code partition}. */
+    public void setCheckpointUnloadable(int partition, boolean isUnloadable) {
+        getDisk().getFiles(partition).isCheckpointUnloadable = isUnloadable;
+    }
+
+    /** Clears the stored flag of a stopped node, as an operator does to accept a copied state. */
+    public void deleteCopiedFlag(int partition) {
+        PartitionFiles files = getDisk().getFiles(partition);
+        files.flags = Set.copyOf(Sets.difference(files.flags, Set.of(ReplicaFlag.COPIED)));
     }
 
     public void requestCheckpoints() {

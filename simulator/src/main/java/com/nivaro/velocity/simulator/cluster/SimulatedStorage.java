@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import com.google.common.collect.Sets;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.host.RestoredCheckpoint;
@@ -10,11 +11,13 @@ import com.nivaro.velocity.processor.apply.EventReplay;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.raft.log.LogEntry;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.simulator.filesystem.FileFault;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -81,6 +84,18 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
     public void setSuspended(int peerId) {
         cluster.countEvent("suspensions");
         disk.setSuspended(partition, peerId);
+    }
+
+    @Override
+    public Set<ReplicaFlag> getRecoveredFlags() {
+        return files.flags;
+    }
+
+    @Override
+    public void writeFlags(Set<ReplicaFlag> flags, Consumer<Boolean> callback) {
+        // Without a random delay, so that a seed injects the same faults whether or not flags change.
+        files.flags = flags;
+        shard.submitInput(_ -> callback.accept(true));
     }
 
     @Override
@@ -153,6 +168,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             CheckpointStore sourceStore = source.getDisk().getFiles(partition).store;
             if (!source.isRunning()
                     || source.getDisk().getFiles(partition).hasDamagedCheckpoint
+                    || source.getDisk().getFiles(partition).isCheckpointUnloadable
                     || !cluster.getNetwork().isConnected(node.getId(), sourceNodeId)
                     || sourceStore.getPoint().index() < minimumIndex
                     || !files.store.tryCopyFrom(sourceStore, minimumIndex)) {
@@ -162,6 +178,8 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
                 files.hasDamagedCheckpoint = false;
                 cluster.countEvent("repaired_checkpoints");
             }
+            files.flags = Set.copyOf(Sets.union(files.flags, Set.of(ReplicaFlag.COPIED)));
+            files.isCheckpointUnloadable = false;
             cluster.countEvent("checkpoint_transfers");
             if (SimulatedCluster.getZoneIndex(sourceNodeId) == SimulatedCluster.getZoneIndex(node.getId())) {
                 cluster.countEvent("same_zone_transfers");
@@ -177,13 +195,16 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
                 partition,
                 cluster.getLayout().getPartitionCount(),
                 random.nextLong(),
-                store.getMetadata());
+                files.isCheckpointUnloadable ? null : store.getMetadata());
+        if (files.isCheckpointUnloadable) {
+            return new RestoredCheckpoint(store.getPoint(), state, "a page fails its checksum");
+        }
         for (EventReplay replay : state.listEventReplays()) {
             store.scanRecords(replay);
             replay.completeReplay();
         }
         store.replayWindowChunks(state::replayWindowChunk);
-        cluster.getDivergences().registerDigest(node.getId(), partition, state.getDigest());
+        cluster.getDivergences().registerState(node.getId(), partition, state);
         return new RestoredCheckpoint(store.getPoint(), state);
     }
 

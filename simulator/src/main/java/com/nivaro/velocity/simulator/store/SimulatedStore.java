@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator.store;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import com.nivaro.velocity.simulator.filesystem.SimulatedFileSystem;
+import com.nivaro.velocity.storage.checkpoint.CheckpointContent;
 import com.nivaro.velocity.storage.checkpoint.CheckpointOptions;
 import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
@@ -23,7 +24,7 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
         return new CheckpointOptions(partitionCount, history, Long.MAX_VALUE, Long.MAX_VALUE);
     }
 
-    /** Opens the store as the start of a node does, so a damaged one is reset. */
+    /** Opens the store as the start of a node does, so one with a damaged manifest is reset. */
     public static SimulatedStore openStore(
             SimulatedFileSystem fileSystem, CheckpointOptions options, int partition, SplittableRandom random)
             throws IOException {
@@ -49,7 +50,9 @@ public record SimulatedStore(CheckpointStorage storage, PartitionStore store) im
         var sending = CompletableFuture.runAsync(
                 () -> source.sendCheckpoint(requests, responses), Thread::startVirtualThread);
         try (requests) {
-            return store.receiveCheckpoint(responses.openInput(), requests, minimumIndex, store.getTransferPacer());
+            return store.receiveCheckpoint(responses.openInput(), requests, minimumIndex, store.getTransferPacer())
+                    ? store.installReceived(minimumIndex, CheckpointContent::getCheckpoint)
+                    : null;
         } finally {
             sending.join();
         }

@@ -30,9 +30,9 @@ final class CheckpointReceiver {
     private final Lock lock = new ReentrantLock();
     private long lastAttemptNanos = System.nanoTime();
 
-    interface Installer {
-        /** Verifies the files that were copied, and installs the received directory. */
-        void installFiles(Set<String> copiedNames) throws IOException;
+    interface Verifier {
+        /** Verifies the files that were copied. */
+        void verifyFiles(Set<String> copiedNames) throws IOException;
     }
 
     CheckpointReceiver(Path directory) {
@@ -52,7 +52,7 @@ final class CheckpointReceiver {
             long reserveBytes,
             @Nullable CheckpointSnapshot own,
             Pacer pacer,
-            Installer installer)
+            Verifier verifier)
             throws IOException {
         var stream = new TransferStream(input, output);
         lock.lock();
@@ -78,7 +78,7 @@ final class CheckpointReceiver {
                 file.receiveContent(stream, directory.resolve(file.name()), pacer);
             }
             Directories.syncPath(directory);
-            installer.installFiles(files.stream().map(TransferFile::name).collect(Collectors.toSet()));
+            verifier.verifyFiles(files.stream().map(TransferFile::name).collect(Collectors.toSet()));
             stream.reportResult(true);
             return true;
         } catch (MalformedDataException cause) {

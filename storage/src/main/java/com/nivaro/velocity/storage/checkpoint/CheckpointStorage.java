@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.random.RandomGenerator;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
 public final class CheckpointStorage implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(CheckpointStorage.class);
 
-    private static final Pattern PARTITION_NAME = Pattern.compile("partition-(\\d{1,4})(\\.damaged)?");
+    private static final Pattern PARTITION_NAME = Pattern.compile("partition-(\\d{1,4})(\\.damaged(-\\d+)?)?");
 
     private final Path directory;
     private final int partitionCount;
@@ -74,8 +75,8 @@ public final class CheckpointStorage implements AutoCloseable {
     }
 
     /**
-     * Opens or creates the store of a partition, and migrates one of release 0.1.0. A damaged one is {@linkplain
-     * #resetPartition reset}.
+     * Opens or creates the store of a partition, and migrates one of release 0.1.0. One whose manifest is damaged, or
+     * that cannot be migrated because of damage, is {@linkplain #resetPartition reset}.
      */
     public PartitionStore openPartition(int partition) throws IOException {
         try {
@@ -89,13 +90,35 @@ public final class CheckpointStorage implements AutoCloseable {
      * Sets a damaged store aside, in case no replica has a better copy, and returns an empty one that reports {@link
      * PartitionStore#wasDamaged}.
      */
-    public PartitionStore resetPartition(int partition, DamagedStoreException damage) throws IOException {
-        closeStore(partition);
-        PartitionPaths paths = getPaths(partition);
-        LOGGER.error("Partition {} restarts empty; its files move to {}", partition, paths.getQuarantine(), damage);
-        fileDeleter.discardPath(paths.getQuarantine());
-        Directories.renameDurably(paths.root(), paths.getQuarantine());
+    private PartitionStore resetPartition(int partition, DamagedStoreException damage) throws IOException {
+        Path quarantine = new QuarantinedStores(partition, getPaths(partition)).addCurrentStore();
+        LOGGER.error("Partition {} restarts empty; its files have moved to {}", partition, quarantine, damage);
         return openStore(partition, true);
+    }
+
+    /**
+     * Replaces a store without a checkpoint by the latest one that an earlier start has set aside, if its manifest can
+     * be read. The partition's log must be empty too.
+     *
+     * @return the partition's store, which may be the same as before
+     */
+    public PartitionStore reopenQuarantinedStore(int partition) throws IOException {
+        PartitionStore current = Objects.requireNonNull(stores.get(partition));
+        PartitionPaths paths = getPaths(partition);
+        Path quarantine = current.getCheckpoint() != null || current.wasDamaged()
+                ? null
+                : new QuarantinedStores(partition, paths).findLatestReadable();
+        if (quarantine == null) {
+            return current;
+        }
+        LOGGER.warn("Partition {} is empty, and takes its files back from {}", partition, quarantine);
+        closeStore(partition);
+        // A rename, because a partly deleted directory would lack its manifest.
+        Directories.deleteRecursively(paths.getTemporaryRoot());
+        Directories.renameDurably(paths.root(), paths.getTemporaryRoot());
+        Directories.renameDurably(quarantine, paths.root());
+        fileDeleter.discardPath(paths.getTemporaryRoot());
+        return openPartition(partition);
     }
 
     public IoScheduler getScheduler() {
@@ -144,7 +167,9 @@ public final class CheckpointStorage implements AutoCloseable {
     public void deletePartition(int partition) throws IOException {
         closeStore(partition);
         PartitionPaths paths = getPaths(partition);
-        fileDeleter.discardPath(paths.getQuarantine());
+        for (Path quarantine : new QuarantinedStores(partition, paths).listDirectories()) {
+            fileDeleter.discardPath(quarantine);
+        }
         if (Files.exists(paths.root())) {
             Directories.renameDurably(paths.root(), paths.getQuarantine());
             fileDeleter.discardPath(paths.getQuarantine());

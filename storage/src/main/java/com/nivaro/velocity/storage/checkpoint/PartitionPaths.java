@@ -1,15 +1,19 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.processor.state.ReplicaFlag;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.PrivateFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Set;
 
 /** The layout of one partition's directory, as given in {@code docs/storage.md}. */
 record PartitionPaths(Path root) {
     private static final String STORE_PREFIX = "store-";
     private static final String INCOMING_NAME = "incoming";
+    private static final String DAMAGE_MARKER_NAME = "damaged";
 
     Path getStore(long storeNumber) {
         return root.resolve(STORE_PREFIX + storeNumber);
@@ -24,7 +28,7 @@ record PartitionPaths(Path root) {
     }
 
     Path getDamageMarker() {
-        return root.resolve("damaged");
+        return root.resolve(DAMAGE_MARKER_NAME);
     }
 
     Path getQuarantine() {
@@ -37,6 +41,9 @@ record PartitionPaths(Path root) {
 
     /** Deletes what an earlier process left behind, except for the files of an interrupted incoming transfer. */
     void deleteObsoleteFiles(long storeNumber) throws IOException {
-        Directories.deleteChildrenExcept(root, Set.of(Manifest.FILE_NAME, STORE_PREFIX + storeNumber, INCOMING_NAME));
+        Set<String> retainedNames = new HashSet<>(
+                Set.of(Manifest.FILE_NAME, STORE_PREFIX + storeNumber, INCOMING_NAME, DAMAGE_MARKER_NAME));
+        Arrays.stream(ReplicaFlag.values()).map(ReplicaFlagFiles::getFileName).forEach(retainedNames::add);
+        Directories.deleteChildrenExcept(root, retainedNames);
     }
 }

@@ -2,7 +2,6 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
-import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
@@ -35,8 +34,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every call may be repeated after an {@link IOException}: an attempt writes new files, so a failed fsync leaves
  * nothing in doubt. After a {@link DamagedStoreException} the store needs {@link #receiveCheckpoint}.
+ * It keeps its files and serves their intact pages until {@link #installReceived} has loaded that copy.
  */
-public final class PartitionStore implements AutoCloseable {
+public final class PartitionStore implements CheckpointContent, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionStore.class);
 
     private final PartitionPaths paths;
@@ -50,7 +50,12 @@ public final class PartitionStore implements AutoCloseable {
     /** Keeps {@link #store} open during lookups. It is held exclusively only to assign that field. */
     private final ReadWriteLock storeLock = new ReentrantReadWriteLock();
 
+    /** Null after {@link #close}, and while {@link #openFailure} is set. */
     private volatile @Nullable StoreDirectory store;
+
+    /** Why the files that the manifest lists could not be opened, until a copy replaces them. */
+    private volatile @Nullable DamagedStoreException openFailure;
+
     private volatile Manifest manifest;
     private volatile boolean hasDamage;
     /** False from an attempt to replace the manifest until one succeeds; the disk may then hold either version. */
@@ -64,9 +69,6 @@ public final class PartitionStore implements AutoCloseable {
         this.paths = paths;
         this.context = context;
         this.wasDamaged = wasDamaged;
-        if (Files.exists(paths.getDamageMarker())) {
-            throw new DamagedStoreException(paths.getDamageMarker() + " records damage that an earlier process found");
-        }
         migrateIfReleased(partition);
         manifest = Manifest.readFrom(paths.root(), partition);
         // A killed process may have renamed the manifest without syncing the directory.
@@ -74,7 +76,15 @@ public final class PartitionStore implements AutoCloseable {
         paths.deleteObsoleteFiles(manifest.storeNumber());
         sender = new CheckpointSender(context.fileDeleter()::discardPath);
         receiver = new CheckpointReceiver(paths.getIncoming());
-        store = openDirectory(manifest);
+        try {
+            store = openDirectory(manifest);
+        } catch (DamagedStoreException damage) {
+            openFailure = damage;
+            recordDamage(damage);
+        }
+        if (!hasDamage && Files.exists(paths.getDamageMarker())) {
+            verifyRecordedDamage();
+        }
     }
 
     /** Returns whether opening found damage and reset the partition to empty. */
@@ -82,24 +92,17 @@ public final class PartitionStore implements AutoCloseable {
         return wasDamaged;
     }
 
-    /** Returns the last checkpoint, or null if there is none. Does not block. */
+    @Override
     public @Nullable StoredCheckpoint getCheckpoint() {
         return manifest.checkpoint();
     }
 
-    /** Passes the chunks of all unexpired window segments to {@code consumer}, oldest first. */
+    @Override
     public void replayWindowChunks(Consumer<byte[]> consumer) throws IOException {
         callWithLock(updateLock, current -> {
             current.replayWindowChunks(manifest, consumer);
             return true;
         });
-    }
-
-    /** Records that the metadata or a window chunk cannot be decoded, so that the next open resets the partition. */
-    public DamagedStoreException recordMalformedContent(MalformedDataException cause) {
-        var damage = new DamagedStoreException(paths.root() + " has malformed content: " + cause.getMessage(), cause);
-        recordDamage(damage);
-        return damage;
     }
 
     /** Returns false only for keys that no checkpoint has stored. Does not block, so a shard thread may call it. */
@@ -119,6 +122,7 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     /** Never waits for a checkpoint or a transfer. */
+    @Override
     public void scanRecords(RecordScan scan) throws IOException {
         callWithLock(storeLock.readLock(), current -> {
             current.history().scanEvents(scan);
@@ -220,32 +224,35 @@ public final class PartitionStore implements AutoCloseable {
         return snapshot;
     }
 
+    public ReplicaFlagFiles getFlagFiles() {
+        return new ReplicaFlagFiles(paths.root());
+    }
+
     public Pacer getTransferPacer() {
         return context.transferPacer();
     }
 
     /**
-     * Replaces this store, atomically and durably, with the checkpoint of the replica that runs {@link
-     * #sendCheckpoint}. After an exception the store is unchanged, and the next call reuses the bytes received so far.
+     * Copies and verifies the checkpoint of the replica that runs {@link #sendCheckpoint}, for {@link
+     * #installReceived}. The store is unchanged. After an exception, the next call reuses the bytes received so far.
      *
-     * @return the new checkpoint, or null if the sender has none at or after both {@code minimumIndex} and this store's
+     * @return false if the sender has no checkpoint at or after both {@code minimumIndex} and this store's
      */
-    public @Nullable StoredCheckpoint receiveCheckpoint(
-            InputStream input, OutputStream output, long minimumIndex, Pacer pacer) throws IOException {
+    public boolean receiveCheckpoint(InputStream input, OutputStream output, long minimumIndex, Pacer pacer)
+            throws IOException {
         long requiredIndex = Math.max(Math.max(0, minimumIndex), manifest.getIndex());
         // A copy that replaces a checkpoint may use the reserve, because it frees the older files.
         long reserveBytes = getCheckpoint() == null ? DiskReserve.computeBytes(Files.getFileStore(paths.root())) : 0;
         CheckpointSnapshot own = hasDamage ? null : createSnapshot(0);
         try {
-            boolean isInstalled = receiver.receiveSnapshot(
+            return receiver.receiveSnapshot(
                     input,
                     output,
                     requiredIndex,
                     reserveBytes,
                     own,
                     pacer,
-                    copiedNames -> installIncoming(requiredIndex, copiedNames::contains));
-            return isInstalled ? getCheckpoint() : null;
+                    copiedNames -> verifyIncoming(copiedNames::contains));
         } finally {
             if (own != null) {
                 discardQuietly(own.directory());
@@ -294,14 +301,14 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    /** Returns whether damage has been found since the last {@link #receiveCheckpoint}. Does not block. */
+    /** Returns whether damage has been found since the last {@link #installReceived}. Does not block. */
     public boolean hasDamage() {
         return hasDamage;
     }
 
-    /** Reports damage that a scrub has found. It is not stored, because the next open would discard the intact rest. */
+    /** Records damage that a scrub has found. */
     public void reportDamage() {
-        hasDamage = true;
+        recordDamage(new DamagedStoreException(paths.root() + " has failed a scrub"));
     }
 
     /** Returns the directory whose files {@link #installIncoming} installs. */
@@ -314,30 +321,55 @@ public final class PartitionStore implements AutoCloseable {
         context.fileDeleter().discardPath(snapshot.directory());
     }
 
-    /**
-     * Verifies the incoming files whose names {@code newNames} accepts, and replaces this store. It does not use {@link
-     * #callWithLock}, because damage in those files is not damage of this store.
-     */
+    /** Verifies the incoming files whose names {@code newNames} accepts, and replaces this store without loading them. */
     public void installIncoming(long minimumIndex, Predicate<String> newNames) throws IOException {
-        Path incoming = paths.getIncoming();
+        verifyIncoming(newNames);
+        installReceived(minimumIndex, _ -> true);
+    }
+
+    /**
+     * Loads the verified incoming files, and only then replaces this store with them, atomically and durably. After an
+     * exception the store is unchanged. It does not use {@link #callWithLock}, because damage in those files is not damage
+     * of this store.
+     *
+     * @return the result of {@code loader}
+     */
+    public <T extends @Nullable Object> T installReceived(long minimumIndex, Loader<T> loader) throws IOException {
         int partition = manifest.partition();
-        FileVerifier.verifyFiles(incoming, partition, newNames, new Pacer(Long.MAX_VALUE));
         updateLock.lock();
         try {
-            restoreManifest(getOpenStore());
+            undoFailedUpdate();
             Manifest previous = manifest;
             long requiredIndex = Math.max(minimumIndex, previous.getIndex());
-            long index = FileVerifier.readLogIndex(incoming, partition);
+            long index = FileVerifier.readLogIndex(paths.getIncoming(), partition);
             if (index < requiredIndex) {
                 throw new IOException(
                         "received checkpoint has index=%s, expected %s or more".formatted(index, requiredIndex));
             }
-            replaceStore(openAndCommit(moveIncoming(partition, previous.storeNumber() + 1)));
+            List<Path> supersededPaths = new QuarantinedStores(partition, paths).listSuperseded(index);
+            T result = loadAndCommit(moveIncoming(partition, previous.storeNumber() + 1), loader);
             hasDamage = false;
-            Stream.of(paths.getStore(previous.storeNumber()), paths.getQuarantine(), paths.getDamageMarker())
+            Stream.of(paths.getStore(previous.storeNumber()), paths.getDamageMarker())
                     .forEach(this::discardQuietly);
+            supersededPaths.forEach(this::discardQuietly);
+            return result;
         } finally {
             updateLock.unlock();
+        }
+    }
+
+    private void verifyIncoming(Predicate<String> newNames) throws IOException {
+        FileVerifier.verifyFiles(paths.getIncoming(), manifest.partition(), newNames, new Pacer(Long.MAX_VALUE));
+    }
+
+    /** The marker can be wrong: a device may have recovered, and release 0.2.0 also wrote it for intact files. */
+    private void verifyRecordedDamage() {
+        try {
+            verifyChecksums();
+            Files.delete(paths.getDamageMarker());
+        } catch (IOException failure) {
+            LOGGER.warn("{} remains: {}", paths.getDamageMarker(), failure.toString());
+            hasDamage = true;
         }
     }
 
@@ -397,19 +429,31 @@ public final class PartitionStore implements AutoCloseable {
         }
     }
 
-    private StoreDirectory openAndCommit(Manifest next) throws IOException {
+    private <T extends @Nullable Object> T loadAndCommit(Manifest next, Loader<T> loader) throws IOException {
         StoreDirectory opened = null;
+        T result;
         try {
             opened = openDirectory(next);
+            result = loader.loadCheckpoint(new ReceivedContent(opened, next));
             commitManifest(next);
-            return opened;
         } catch (IOException failure) {
             if (opened != null) {
                 opened.close();
             }
-            restoreManifest(getOpenStore());
+            undoFailedUpdate();
             context.fileDeleter().discardPath(paths.getStore(next.storeNumber()));
             throw failure;
+        }
+        replaceStore(opened);
+        return result;
+    }
+
+    /** Like {@link #restoreManifest}, also if the store's files could not be opened. */
+    private void undoFailedUpdate() throws IOException {
+        if (openFailure == null) {
+            restoreManifest(getOpenStore());
+        } else if (!isManifestDurable) {
+            commitManifest(manifest);
         }
     }
 
@@ -476,6 +520,7 @@ public final class PartitionStore implements AutoCloseable {
         storeLock.writeLock().lock();
         try {
             store = next;
+            openFailure = null;
         } finally {
             storeLock.writeLock().unlock();
         }
@@ -485,6 +530,10 @@ public final class PartitionStore implements AutoCloseable {
     }
 
     private StoreDirectory getOpenStore() throws IOException {
+        DamagedStoreException damage = openFailure;
+        if (damage != null) {
+            throw new DamagedStoreException(String.valueOf(damage.getMessage()), damage);
+        }
         if (store == null) {
             throw new IOException(paths.root() + " is closed");
         }
@@ -512,10 +561,6 @@ public final class PartitionStore implements AutoCloseable {
                     "partition {} needs a copy from another replica: {}", manifest.partition(), damage.getMessage());
         }
         hasDamage = true;
-        if (IoErrorKind.classifyFailure(damage) == IoErrorKind.DEVICE_ERROR) {
-            // The device may recover, and the next open would then discard intact files.
-            return;
-        }
         try {
             Files.write(paths.getDamageMarker(), new byte[0]);
             Directories.syncPath(paths.root());

@@ -1,6 +1,5 @@
 package com.nivaro.velocity.storage.history;
 
-import com.nivaro.velocity.processor.format.EventColumns;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.format.RecordScan;
@@ -16,12 +15,12 @@ import com.nivaro.velocity.storage.history.index.IndexState;
 import com.nivaro.velocity.storage.history.index.RunBuilder;
 import com.nivaro.velocity.storage.history.index.RunIndex;
 import com.nivaro.velocity.storage.history.segment.IndexEntrySink;
-import com.nivaro.velocity.storage.history.segment.RecordVisitor;
 import com.nivaro.velocity.storage.history.segment.Segment;
 import com.nivaro.velocity.storage.history.segment.SegmentAppender;
 import com.nivaro.velocity.storage.history.segment.SegmentState;
 import com.nivaro.velocity.storage.history.segment.SegmentStore;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -30,6 +29,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
@@ -142,18 +142,11 @@ public final class HistoryStore implements AutoCloseable {
     }
 
     public void scanEvents(RecordScan scan) throws IOException {
-        segments.scanEvents(scan.getStreamId(), scan.getStartOffset(), scan.getCutoff(), new RecordVisitor() {
-            @Override
-            public boolean visitRecord(long address, byte[] array, int keyLength, int valueLength) {
-                return scan.visitRecord(
-                        Arrays.copyOf(array, keyLength), Arrays.copyOfRange(array, keyLength, keyLength + valueLength));
-            }
-
-            @Override
-            public EventColumns.@Nullable Visitor findColumnVisitor() {
-                return scan.findColumnVisitor();
-            }
-        });
+        try {
+            segments.scanEvents(scan.getStreamId(), scan.getStartOffset(), scan.getCutoff(), new ScanVisitor(scan));
+        } catch (UncheckedIOException failure) {
+            throw Objects.requireNonNull(failure.getCause());
+        }
     }
 
     /** An update that changes no file; see {@link SegmentStore#loadDictionaries}. */

@@ -23,7 +23,8 @@ import org.slf4j.LoggerFactory;
 final class EntryReader implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(EntryReader.class);
     private static final int QUEUE_CAPACITY = 16_384;
-    private static final int CACHE_BYTES = 256 << 20;
+    private static final int CACHE_BYTES =
+            (int) Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 12);
     private static final int CACHE_LIFETIME_SECONDS = 30;
 
     private final SegmentManager segments;

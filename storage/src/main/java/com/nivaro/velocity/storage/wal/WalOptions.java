@@ -8,8 +8,10 @@ import java.nio.file.Path;
  *
  * @param markerPath a file that survives a process restart but not a reboot; see {@link MarkerFile#getPath}
  * @param sizeLimitBytes the size up to which segments are kept for lagging peers; lowered when the disk is short
+ * @param maxRecoveredBytes the memory for the entries of all partitions that recovery returns; the others stay on disk
  */
-public record WalOptions(Path directory, Path markerPath, int segmentBytes, long sizeLimitBytes) {
+public record WalOptions(
+        Path directory, Path markerPath, int segmentBytes, long sizeLimitBytes, long maxRecoveredBytes) {
     public static final int DEFAULT_SEGMENT_BYTES = 64 << 20;
     public static final long DEFAULT_SIZE_LIMIT_BYTES = 8L << 30;
 
@@ -18,5 +20,9 @@ public record WalOptions(Path directory, Path markerPath, int segmentBytes, long
             throw new IllegalArgumentException("segmentBytes=%s must be a positive multiple of %s"
                     .formatted(segmentBytes, DirectFiles.BLOCK_BYTES));
         }
+    }
+
+    public WalOptions(Path directory, Path markerPath, int segmentBytes, long sizeLimitBytes) {
+        this(directory, markerPath, segmentBytes, sizeLimitBytes, Long.MAX_VALUE);
     }
 }

@@ -10,11 +10,12 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,31 +34,51 @@ final class WalRecovery {
     private static final class PartitionScan {
         final LogPosition checkpoint;
         final PartitionIndex index;
-        final List<LogEntry> entries = new ArrayList<>();
+        final RecoveredEntries entries;
         boolean hasGap;
 
-        PartitionScan(int partition, LogPosition checkpoint) {
+        PartitionScan(int partition, LogPosition checkpoint, AtomicLong remainingBytes) {
             this.checkpoint = checkpoint;
+            entries = new RecoveredEntries(checkpoint.index(), remainingBytes);
             index = new PartitionIndex(partition, checkpoint.index());
         }
     }
 
     private final Map<Integer, PartitionScan> scans = new HashMap<>();
+    private final AtomicLong remainingBytes;
     private final FileWindow window = new FileWindow();
     private @Nullable GroupHeader lastGroup;
     private boolean damagedAfterPreamble;
 
-    WalRecovery(Map<Integer, LogPosition> checkpoints) {
-        checkpoints.forEach((partition, checkpoint) -> scans.put(partition, new PartitionScan(partition, checkpoint)));
+    /** Cleared for the rest of a segment by a failed read, so that one bad sector hides no intact group. */
+    private boolean readsAhead;
+
+    /** Reads a range of a segment, as {@link FileWindow#readRange} does. */
+    interface RangeReader {
+        ByteBuffer readRange(long offset, int length, int readAheadBytes) throws IOException;
+    }
+
+    WalRecovery(Map<Integer, LogPosition> checkpoints, long maxRecoveredBytes) {
+        remainingBytes = new AtomicLong(maxRecoveredBytes);
+        checkpoints.forEach((partition, checkpoint) ->
+                scans.put(partition, new PartitionScan(partition, checkpoint, remainingBytes)));
     }
 
     /** Applies the valid groups of {@code segment}, makes them durable, and returns whether there were any. */
     boolean scanSegment(Segment segment) throws IOException {
+        return scanSegment(segment, UnaryOperator.identity());
+    }
+
+    /** {@code readerDecorator} can make reads fail. */
+    boolean scanSegment(Segment segment, UnaryOperator<RangeReader> readerDecorator) throws IOException {
         long expectedOffset = 0;
+        readsAhead = true;
         try (FileChannel channel = DirectFiles.openDirect(segment.path(), StandardOpenOption.READ)) {
+            RangeReader reader = readerDecorator.apply(
+                    (start, length, readAheadBytes) -> window.readRange(channel, start, length, readAheadBytes));
             long offset = 0;
             while (offset + GroupHeader.BYTES <= segment.sizeBytes()) {
-                int groupBytes = applyGroup(channel, segment, offset);
+                int groupBytes = applyGroup(reader, segment, offset);
                 if (groupBytes == 0) {
                     offset += DirectFiles.BLOCK_BYTES;
                     continue;
@@ -80,6 +101,11 @@ final class WalRecovery {
             damagedAfterPreamble = true;
         }
         return expectedOffset > 0;
+    }
+
+    boolean hasEntries(int partition) {
+        PartitionScan scan = scans.get(partition);
+        return scan != null && !scan.entries.getEntries().isEmpty();
     }
 
     long getLastSequence() {
@@ -116,7 +142,8 @@ final class WalRecovery {
                 marker.setVerified(partition, false);
             }
             scan.index.setLost(condition == Condition.LOST);
-            List<LogEntry> entries = scan.index.alignWithCheckpoint(scan.checkpoint) ? scan.entries : List.of();
+            List<LogEntry> entries =
+                    scan.index.alignWithCheckpoint(scan.checkpoint) ? scan.entries.getEntries() : List.of();
             logs.put(
                     partition,
                     new RecoveredLog(
@@ -126,20 +153,29 @@ final class WalRecovery {
     }
 
     /** Returns the padded size of the group at {@code offset}, or 0 if there is no valid one. */
-    private int applyGroup(FileChannel channel, Segment segment, long offset) {
+    private int applyGroup(RangeReader reader, Segment segment, long offset) throws IOException {
+        int readAheadBytes = readsAhead ? READ_AHEAD_BYTES : 0;
         GroupHeader header;
         ByteBuffer body;
         try {
-            header = GroupHeader.read(
-                    window.readRange(channel, offset, GroupHeader.BYTES, READ_AHEAD_BYTES), segment.salt());
+            header = GroupHeader.read(reader.readRange(offset, GroupHeader.BYTES, readAheadBytes), segment.salt());
             if (header == null
                     || header.bodyBytes() < 0
                     || offset + GroupHeader.BYTES + header.bodyBytes() > segment.sizeBytes()) {
                 return 0;
             }
-            body = window.readRange(channel, offset + GroupHeader.BYTES, header.bodyBytes(), READ_AHEAD_BYTES);
+            body = reader.readRange(offset + GroupHeader.BYTES, header.bodyBytes(), readAheadBytes);
         } catch (IOException exception) {
+            if (!IoErrorKind.classifyFailure(exception).isDamage()) {
+                throw exception;
+            }
+            if (readsAhead) {
+                readsAhead = false;
+                return applyGroup(reader, segment, offset);
+            }
             LOGGER.warn("cannot read {} at offset {}: {}", segment.path(), offset, exception.toString());
+            // Unlike a torn tail, an unreadable one may hold acknowledged writes.
+            damagedAfterPreamble = true;
             return 0;
         }
         if (WalRecord.computeChecksum(body, 0, header.bodyBytes()) != header.bodyChecksum()) {
@@ -163,7 +199,8 @@ final class WalRecovery {
             return;
         }
         if (record.type() == WalRecord.REMOVAL) {
-            scans.put(record.partition(), new PartitionScan(record.partition(), scan.checkpoint));
+            scan.entries.truncateAfter(0);
+            scans.put(record.partition(), new PartitionScan(record.partition(), scan.checkpoint, remainingBytes));
             return;
         }
         boolean applied = scan.index.applyRecord(record, segmentNumber, offset);
@@ -173,12 +210,9 @@ final class WalRecovery {
         }
         scan.hasGap = !applied;
         if (applied) {
-            long lastKeptIndex = isEntry ? record.index() - 1 : record.index();
-            while (!scan.entries.isEmpty() && scan.entries.getLast().index() > lastKeptIndex) {
-                scan.entries.removeLast();
-            }
-            if (isEntry && record.index() > scan.checkpoint.index()) {
-                scan.entries.add(new LogEntry(record.index(), record.epoch(), record.payload()));
+            scan.entries.truncateAfter(isEntry ? record.index() - 1 : record.index());
+            if (isEntry) {
+                scan.entries.addEntry(new LogEntry(record.index(), record.epoch(), record.payload()));
             }
         }
     }

@@ -20,7 +20,7 @@ public final class WalScan {
     private WalScan(WalOptions options, Map<Integer, LogPosition> checkpoints) {
         this.options = options;
         pool = new SegmentPool(options);
-        recovery = new WalRecovery(checkpoints);
+        recovery = new WalRecovery(checkpoints, options.maxRecoveredBytes());
     }
 
     /** Reads every segment. {@code checkpoints} has the durable checkpoint of each partition of this node. */
@@ -30,5 +30,10 @@ public final class WalScan {
             (scan.recovery.scanSegment(segment) ? scan.usedSegments : scan.emptySegments).add(segment);
         }
         return scan;
+    }
+
+    /** Returns whether the log has an entry that follows the checkpoint of {@code partition}. */
+    public boolean hasEntries(int partition) {
+        return recovery.hasEntries(partition);
     }
 }

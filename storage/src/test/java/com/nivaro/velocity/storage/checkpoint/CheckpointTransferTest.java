@@ -35,6 +35,8 @@ class CheckpointTransferTest {
     private long receivedBytes;
     private IOException senderFailure;
 
+    private CheckpointContent.Loader<StoredCheckpoint> loader = CheckpointContent::getCheckpoint;
+
     @BeforeEach
     void openStores(@TempDir Path directory) throws IOException {
         source = new StoreFixture(directory.resolve("source"), RECORD_COUNT);
@@ -147,9 +149,37 @@ class CheckpointTransferTest {
 
         assertThat(senderFailure).isInstanceOf(DamagedStoreException.class);
         source.reopenStore();
-        assertThat(source.store.wasDamaged()).isTrue();
+        assertThat(source.store.hasDamage()).isTrue();
         target.reopenStore();
         target.assertStateAt(1);
+    }
+
+    @Test
+    void keepsItsOwnFilesIfTheCopyCannotBeLoaded() throws Exception {
+        loader = _ -> {
+            throw new IOException("undecodable");
+        };
+
+        assertThatIOException()
+                .isThrownBy(() -> transferCheckpoint(2, NO_FAULT))
+                .withMessage("undecodable");
+
+        target.assertStateAt(1);
+        target.reopenStore();
+        target.assertStateAt(1);
+    }
+
+    @Test
+    void replacesAStoreThatLacksAFile() throws Exception {
+        Files.delete(target.findLargestFile("index-.*"));
+        target.reopenStore();
+
+        transferCheckpoint(2, NO_FAULT);
+
+        assertThat(target.store.hasDamage()).isFalse();
+        target.reopenStore();
+        assertThat(target.store.hasDamage()).isFalse();
+        target.assertStateAt(source.getIndex());
     }
 
     @Test
@@ -247,7 +277,9 @@ class CheckpointTransferTest {
                         return count;
                     }
                 }) {
-            return target.store.receiveCheckpoint(input, output, minimumIndex, pacer);
+            return target.store.receiveCheckpoint(input, output, minimumIndex, pacer)
+                    ? target.store.installReceived(minimumIndex, loader)
+                    : null;
         } finally {
             sender.join();
         }

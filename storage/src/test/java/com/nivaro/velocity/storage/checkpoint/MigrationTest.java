@@ -70,7 +70,7 @@ class MigrationTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"\\d+\\.sst", "records-4\\.sst", "CURRENT", "window-3"})
+    @ValueSource(strings = {"\\d+\\.sst", "records-4\\.sst", "CURRENT"})
     void setsADamagedStoreAsideInsteadOfConvertingPartOfIt(String nameRegex) throws Exception {
         Path root = directory.resolve("partition-0");
         ReleasedStoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
@@ -78,9 +78,23 @@ class MigrationTest {
         StoreFixture.flipByte(file, Files.size(file) / 3);
 
         try (var fixture = new StoreFixture(directory, RECORD_COUNT)) {
-            fixture.replayOrReset();
             assertThat(fixture.store.wasDamaged()).isTrue();
             assertThat(directory.resolve("partition-0.damaged")).isNotEmptyDirectory();
+        }
+    }
+
+    @Test
+    void convertsTheRecordsAndReportsDamageIfOnlyAWindowSegmentIsDamaged() throws Exception {
+        Path root = directory.resolve("partition-0");
+        ReleasedStoreWriter.writePartition(root, RECORD_COUNT, LAST_INDEX);
+        Path file = StoreFixture.findFiles(root, "window-3").getFirst();
+        StoreFixture.flipByte(file, Files.size(file) / 3);
+
+        try (var fixture = new StoreFixture(directory, RECORD_COUNT)) {
+            assertThat(fixture.tryReplayWindows()).isFalse();
+            assertThat(fixture.store.hasDamage()).isTrue();
+            assertThat(fixture.store.readRecords(List.of(StoreFixture.createKey(1, 0))))
+                    .doesNotContainNull();
         }
     }
 

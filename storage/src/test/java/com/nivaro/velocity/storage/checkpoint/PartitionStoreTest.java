@@ -9,11 +9,13 @@ import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.record.RecordGeneration;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.Pacer;
+import com.nivaro.velocity.storage.file.UndecodableContentException;
 import java.io.FilenameFilter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -111,7 +113,7 @@ class PartitionStoreTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"manifest", "window-9"})
-    void resetsPartitionWhenFileIsMissingTruncatedOrCorrupt(String nameRegex) throws IOException {
+    void resetsPartitionOnlyWhenItsManifestIsMissingTruncatedOrCorrupt(String nameRegex) throws IOException {
         for (int damageKind = 0; damageKind < 3; damageKind++) {
             try (var fixture = new StoreFixture(directory.resolve("case-" + damageKind), 2_800)) {
                 fixture.writeCheckpointsThrough(9);
@@ -124,15 +126,19 @@ class PartitionStoreTest {
                     default -> StoreFixture.flipByte(path, content.length - 5);
                 }
                 fixture.reopenStore();
-                fixture.replayOrReset();
-                assertResetAndUsable(fixture);
+                if (nameRegex.equals("manifest")) {
+                    assertResetAndUsable(fixture);
+                } else {
+                    assertThat(fixture.tryReplayWindows()).isFalse();
+                    assertDamagedAt(fixture, 9);
+                }
             }
         }
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"segment-.*", "dictionary-.*", "index-.*"})
-    void resetsPartitionWhenRecordFileIsMissingOrTruncated(String nameRegex) throws IOException {
+    void reportsDamageWhenRecordFileIsMissingOrTruncated(String nameRegex) throws IOException {
         for (boolean isMissing : List.of(false, true)) {
             try (var fixture = new StoreFixture(directory.resolve("case-" + isMissing), 2_800)) {
                 fixture.writeRecords(
@@ -150,7 +156,8 @@ class PartitionStoreTest {
                     Files.write(path, Arrays.copyOf(content, content.length - 9));
                 }
                 fixture.reopenStore();
-                assertResetAndUsable(fixture);
+                assertDamagedAt(fixture, 1);
+                assertThat(fixture.tryReplayWindows()).isFalse();
             }
         }
     }
@@ -232,7 +239,8 @@ class PartitionStoreTest {
                     .toList();
             assertThatThrownBy(() -> fixture.store.readRecords(keys)).isInstanceOf(DamagedStoreException.class);
             fixture.reopenStore();
-            assertResetAndUsable(fixture);
+            assertDamagedAt(fixture, 1);
+            assertThat(fixture.store.readRecords(keys.subList(0, 10))).doesNotContainNull();
         }
     }
 
@@ -245,7 +253,7 @@ class PartitionStoreTest {
             fixture.writeCheckpointsThrough(20);
             assertThatThrownBy(fixture::runMaintenance).isInstanceOf(DamagedStoreException.class);
             fixture.reopenStore();
-            assertResetAndUsable(fixture);
+            assertDamagedAt(fixture, 20);
         }
     }
 
@@ -260,6 +268,43 @@ class PartitionStoreTest {
             assertThatIOException().isThrownBy(fixture::reopenStore).withMessageContaining("format version 3");
             assertThat(fixture.findFiles("window-1")).hasSize(1);
         }
+    }
+
+    @Test
+    void reportsNoDamageWhenAScanRefusesIntactRecords() throws IOException {
+        try (var fixture = new StoreFixture(directory, 10)) {
+            fixture.writeCheckpointsThrough(1);
+            assertThatThrownBy(() -> fixture.scanEvents(0, 0, _ -> {
+                        throw new MalformedDataException("a defect of the consumer");
+                    }))
+                    .isInstanceOf(UndecodableContentException.class);
+            assertThat(fixture.store.hasDamage()).isFalse();
+        }
+    }
+
+    @Test
+    void keepsTheFilesOfEveryResetAndTakesThemBackOnceTheyAreReadable() throws IOException {
+        try (var fixture = new StoreFixture(directory, 10)) {
+            fixture.writeCheckpointsThrough(3);
+            for (int resetCount = 0; resetCount < 2; resetCount++) {
+                StoreFixture.flipByte(fixture.getRoot().resolve("manifest"), 6);
+                fixture.reopenStore();
+                assertThat(fixture.store.wasDamaged()).isTrue();
+            }
+            StoreFixture.flipByte(directory.resolve("partition-0.damaged/manifest"), 6);
+            Files.createFile(directory.resolve("partition-0.damaged/damaged"));
+
+            fixture.reopenStore();
+            fixture.reopenQuarantinedStore();
+
+            fixture.assertStateAt(3);
+            assertThat(fixture.store.hasDamage()).isFalse();
+        }
+    }
+
+    private static void assertDamagedAt(StoreFixture fixture, long expectedIndex) {
+        assertThat(fixture.store.hasDamage()).isTrue();
+        assertThat(fixture.getIndex()).isEqualTo(expectedIndex);
     }
 
     private static void assertResetAndUsable(StoreFixture fixture) throws IOException {

@@ -53,7 +53,7 @@ class StoreFailureTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"manifest", "window-2", "index-.*"})
-    void resetsPartitionWhenTheDeviceCannotReadAFile(String name) throws IOException {
+    void reportsDamageWhenTheDeviceCannotReadAFile(String name) throws IOException {
         try (var fixture = new StoreFixture(directory, 10)) {
             fixture.writeCheckpointsThrough(2);
             Path path = fixture.findFiles(name).getLast();
@@ -67,7 +67,8 @@ class StoreFailureTest {
                 assertThat(fixture.store.hasDamage()).isTrue();
             }
             fixture.reopenStore();
-            assertThat(fixture.store.wasDamaged()).isTrue();
+            assertThat(fixture.store.wasDamaged()).isEqualTo(name.equals("manifest"));
+            assertThat(fixture.store.hasDamage()).isEqualTo(!name.equals("manifest"));
         }
     }
 

@@ -104,13 +104,18 @@ final class StoreFixture implements AutoCloseable {
         while (storage.tryLoadFilterPlanes()) {}
     }
 
-    /** Reads the window segments, and resets a damaged store, as the start of a node does. */
-    void replayOrReset() throws IOException {
+    /** Reads the window segments, as the start of a node does, and returns false if the store is damaged. */
+    boolean tryReplayWindows() throws IOException {
         try {
             store.replayWindowChunks(_ -> {});
+            return true;
         } catch (DamagedStoreException damage) {
-            store = storage.resetPartition(0, damage);
+            return false;
         }
+    }
+
+    void reopenQuarantinedStore() throws IOException {
+        store = storage.reopenQuarantinedStore(0);
     }
 
     void runMaintenance() throws IOException {
@@ -126,6 +131,14 @@ final class StoreFixture implements AutoCloseable {
     /** Returns the offsets that a scan of stream 0 visits. */
     List<Long> scanOffsets(long startOffset, long cutoff) throws IOException {
         List<Long> offsets = new ArrayList<>();
+        scanEvents(
+                startOffset,
+                cutoff,
+                value -> offsets.add(EventRecord.decode(value).offset()));
+        return offsets;
+    }
+
+    void scanEvents(long startOffset, long cutoff, Consumer<byte[]> valueConsumer) throws IOException {
         store.scanRecords(new RecordScan() {
             @Override
             public int getStreamId() {
@@ -144,10 +157,10 @@ final class StoreFixture implements AutoCloseable {
 
             @Override
             public boolean visitRecord(byte[] key, byte[] value) {
-                return offsets.add(EventRecord.decode(value).offset());
+                valueConsumer.accept(value);
+                return true;
             }
         });
-        return offsets;
     }
 
     Path getRoot() {
