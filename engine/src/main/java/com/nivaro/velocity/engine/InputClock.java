@@ -1,10 +1,12 @@
 package com.nivaro.velocity.engine;
 
+import com.nivaro.velocity.protocol.PauseDetector;
 import java.util.function.LongSupplier;
 
 /** Gives all input between two polls one arrival instant, to save clock reads. Staleness is never computed from it. */
 final class InputClock {
     private final LongSupplier monotonicClock;
+    private final PauseDetector pauseDetector = new PauseDetector();
     private long inputNanos;
     private boolean isValid;
 
@@ -19,6 +21,16 @@ final class InputClock {
             isValid = true;
         }
         return inputNanos;
+    }
+
+    /** Returns for how long the current input may have waited because the shard was paused. */
+    long getMaxDelayNanos() {
+        return pauseDetector.getMaxDelayNanos(readNanos());
+    }
+
+    /** Records a poll at {@code nowNanos}, and when the next one is due. */
+    void recordPoll(long nowNanos, long deadlineNanos) {
+        pauseDetector.recordActivity(nowNanos, deadlineNanos);
     }
 
     void invalidate() {

@@ -60,11 +60,19 @@ final class PeerDispatcher {
             case FORWARDED_WRITES ->
                 replica.getWrites()
                         .getForwardedWriteReceiver()
-                        .receiveWrites(fromNodeId, frame, inputClock.readNanos());
+                        .receiveWrites(fromNodeId, frame, estimateEarliestSendNanos(fromNodeId));
             case LOGGED_WRITES -> replica.getWrites().getForwarder().receiveLoggedWrites(frame, inputClock.readNanos());
             case REFUSED_WRITES -> replica.getWrites().getForwarder().receiveRefusals(frame, replica.getState());
             case BATCH_REQUEST -> replica.getDeltas().receiveBatchRequest(fromNodeId, frame, inputClock.readNanos());
             case STATEMENTS -> deltas.receiveStatements(fromNodeId, frame, inputClock.readNanos());
         }
+    }
+
+    /** The timeout of a forwarded write also runs while it waits in a pause of this shard, or on a stalled link. */
+    private long estimateEarliestSendNanos(int fromNodeId) {
+        long nowNanos = inputClock.readNanos();
+        return nowNanos
+                - Math.max(
+                        inputClock.getMaxDelayNanos(), context.clockSampler().getLinkDelayNanos(fromNodeId, nowNanos));
     }
 }

@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.request.Request;
 import com.nivaro.velocity.engine.request.RequestMeter;
 import com.nivaro.velocity.engine.request.RequestMeters;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.PauseDetector;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -37,9 +38,14 @@ final class RequestDispatcher {
         long requestId = frame.readVarLong();
         int partition = frame.readVarInt();
         long arrivalNanos = inputClock.readNanos();
-        long deadlineNanos = Request.readDeadlineNanos(frame, arrivalNanos);
+        long delayNanos = type.isForwardable() ? inputClock.getMaxDelayNanos() : 0;
+        long deadlineNanos = Request.readDeadlineNanos(frame, arrivalNanos - delayNanos);
         RequestMeter.Sample sample = meters.countRequest(type, arrivalNanos);
         Request request = new Request(session, requestId, deadlineNanos, sample);
+        if (deadlineNanos < arrivalNanos) {
+            request.refuse(PauseDetector.createRefusal());
+            return;
+        }
         try {
             if (partition == ClusterLayout.METADATA_PARTITION) {
                 context.host().receiveMetadataRequest(session, type, requestId, request.deadlineNanos(), frame);

@@ -166,7 +166,9 @@ public final class Shard implements AutoCloseable {
         for (Replica replica : replicas.getAll()) {
             deadline = Math.min(deadline, replica.poll(nowNanos));
         }
-        return Math.min(deadline, deltas.poll(nowNanos));
+        deadline = Math.min(deadline, deltas.poll(nowNanos));
+        inputClock.recordPoll(nowNanos, deadline);
+        return deadline;
     }
 
     /** Returns the known owners of this shard's partitions. */

@@ -8,7 +8,9 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +35,10 @@ public final class ClockSampler {
     private final int nodeId;
     private final long incarnation;
     private final Set<Integer> requestedNodeIds = new HashSet<>();
+
+    /** By node id: when the latest request that it has answered was sent. */
+    private final Map<Integer, Long> answeredRequestNanos = new HashMap<>();
+
     private long requestNumber;
     private long nextRequestNanos;
     private long requestWallMillis;
@@ -85,6 +91,12 @@ public final class ClockSampler {
     /** Returns false if the two clocks have moved apart, or the monotonic one has stepped back, since {@code nanos}. */
     public boolean canMeasureSince(long nanos) {
         return nanos > lostTimeNanos;
+    }
+
+    /** Returns for how long a node's messages may have been under way, if its replies are overdue, and otherwise 0. */
+    public long getLinkDelayNanos(int peerNodeId, long nowNanos) {
+        long ageNanos = nowNanos - answeredRequestNanos.getOrDefault(peerNodeId, nowNanos);
+        return ageNanos > 3 * INTERVAL_NANOS ? ageNanos - INTERVAL_NANOS : 0;
     }
 
     /** Returns whether the shard's timers have stopped, because the monotonic clock is behind an earlier reading. */
@@ -160,6 +172,7 @@ public final class ClockSampler {
         long number = reply.readVarLong();
         Reading request = new Reading(reply.readLong(), reply.readLong());
         Reading arrival = new Reading(host.getWallMillis(), host.getMonotonicNanos());
+        answeredRequestNanos.merge(fromNodeId, request.nanos(), Math::max);
         WallClockStep.Report step = WallClockStep.Report.read(reply);
         clock.addSample(zoneIndex, new Sample(number, request, arrival, peerWallMillis, observesJump, step));
         suspensionDetector.addUpperBound(fromNodeId, peerWallMillis, request.nanos());

@@ -10,11 +10,14 @@ import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
+import com.nivaro.velocity.processor.window.TableClock;
 import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -60,8 +63,10 @@ public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon hori
             for (KeyDefinition key : stream.keys()) {
                 ColumnStore columns =
                         windows.getWindows(stream.id(), key.index()).getColumns();
+                BitSet indexes = columns.selectColumns(Coverage::isDamaged);
+                indexes.or(selectHeldColumns(columns, asOf));
                 // A rebuild would take such a lifetime aggregate from the undamaged partitions too, and for ever.
-                columns.selectColumns(Coverage::isDamaged).stream()
+                indexes.stream()
                         .filter(index -> !(columns.getColumns().get(index).window() instanceof TimeWindow.Lifetime
                                 && hasDeletedEvents(stream, asOf)))
                         .forEach(index -> damagedColumns.add(
@@ -72,6 +77,19 @@ public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon hori
                 schema.getRevision(),
                 schema.isPending() && listAwaitedAggregates(asOf).isEmpty(),
                 damagedColumns);
+    }
+
+    /** Returns the columns that cannot count new events after log time was set back, since they have freed later ones. */
+    private static BitSet selectHeldColumns(ColumnStore columns, long asOf) {
+        BitSet selected = new BitSet();
+        for (TableClock clock : columns.getStore().listClocks()) {
+            for (int index = 0; index < columns.getColumns().size(); index++) {
+                if (clock.dropsEventsOf(columns.getColumns().get(index).window(), asOf + Limits.MAX_FUTURE_MILLIS)) {
+                    selected.set(index);
+                }
+            }
+        }
+        return selected;
     }
 
     private List<SchemaProgress.AwaitedAggregate> listAwaitedAggregates(long asOf) {

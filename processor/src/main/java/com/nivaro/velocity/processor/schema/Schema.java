@@ -115,7 +115,13 @@ public final class Schema {
         List<ColumnReference> damagedColumns = current.stream()
                 .flatMap(report -> report.schema().damagedColumns().stream())
                 .toList();
-        if (!damagedColumns.isEmpty() && getVersion() > 1) {
+        if (!damagedColumns.isEmpty() && getVersion() == 1) {
+            // The first version is stored without revisions, so an identical second one carries the rebuild.
+            SchemaRevision second = revision.addServingVersion(revision.serving(), true);
+            return createRevision(
+                    new SchemaSource(source.text(), true), second.rebuildColumns(damagedColumns), firstVersion);
+        }
+        if (!damagedColumns.isEmpty()) {
             return createRevision(source, revision.rebuildColumns(damagedColumns), firstVersion);
         }
         long readyCount = current.stream()

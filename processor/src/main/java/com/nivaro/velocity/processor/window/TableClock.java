@@ -30,6 +30,11 @@ public final class TableClock {
         return completionTime;
     }
 
+    /** Returns whether this is a table of {@code otherWindow} that is held so far ahead that it drops events of {@code time}. */
+    public boolean dropsEventsOf(TimeWindow otherWindow, long time) {
+        return completionTime > time && window.getCutoff(completionTime) >= time && window.equals(otherWindow);
+    }
+
     public void setCompletionTime(long time) {
         completionTime = time;
     }

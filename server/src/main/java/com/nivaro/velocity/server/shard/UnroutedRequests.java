@@ -12,6 +12,8 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Responses;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import com.nivaro.velocity.server.network.NetworkContext;
+import com.nivaro.velocity.server.threads.ProcessPauses;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
@@ -29,6 +31,7 @@ final class UnroutedRequests {
     private record PendingRequest(ClientConnection connection, long id, long deadlineNanos, int byteCount) {}
 
     UnroutedRequests(NetworkContext context, LongSupplier announcedSchemaVersion) {
+        ProcessPauses.startThread();
         this.context = context;
         this.announcedSchemaVersion = announcedSchemaVersion;
     }
@@ -47,7 +50,10 @@ final class UnroutedRequests {
                 frame.getRemaining() + REQUEST_OVERHEAD_BYTES);
         pendingBytes += request.byteCount;
         try {
-            routeRequest(type, frame, pinnedNodeId, request.deadlineNanos)
+            Duration timeout = Duration.ofMillis(timeoutMillis);
+            Duration delay =
+                    type.isForwardable() ? timeout.minus(ProcessPauses.shortenTimeout(timeout)) : Duration.ZERO;
+            routeRequest(type, frame, pinnedNodeId, request.deadlineNanos - delay.toNanos())
                     .whenCompleteAsync(
                             (answer, failure) -> {
                                 if (failure == null) {

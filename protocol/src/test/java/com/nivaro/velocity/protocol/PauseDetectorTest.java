@@ -1,0 +1,23 @@
+package com.nivaro.velocity.protocol;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class PauseDetectorTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private final PauseDetector detector = new PauseDetector();
+
+    @Test
+    void reportsAPauseUntilItsInputHasBeenRead() {
+        assertThat(detector.getMaxDelayNanos(0)).isZero();
+        detector.recordActivity(0, 10 * MILLISECOND);
+        assertThat(detector.getMaxDelayNanos(59 * MILLISECOND)).isZero();
+        assertThat(detector.getMaxDelayNanos(410 * MILLISECOND)).isEqualTo(400 * MILLISECOND);
+
+        detector.recordActivity(410 * MILLISECOND, 500 * MILLISECOND);
+        assertThat(detector.getMaxDelayNanos(509 * MILLISECOND)).isEqualTo(400 * MILLISECOND);
+        assertThat(detector.getMaxDelayNanos(510 * MILLISECOND)).isZero();
+    }
+}

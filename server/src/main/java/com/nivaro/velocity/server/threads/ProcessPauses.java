@@ -1,0 +1,47 @@
+package com.nivaro.velocity.server.threads;
+
+import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.PauseDetector;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/** A {@link PauseDetector} for the whole process, for the requests that a node reads and then sends on. Thread-safe. */
+public final class ProcessPauses {
+    private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+    private static final PauseDetector DETECTOR = new PauseDetector();
+
+    static {
+        recordActivity();
+        Thread.ofPlatform().daemon().name("pause-detector").start(() -> {
+            while (true) {
+                LockSupport.parkNanos(INTERVAL_NANOS);
+                recordActivity();
+            }
+        });
+    }
+
+    private ProcessPauses() {}
+
+    /** Starts the measurement, unless it runs. It must precede the first connection. */
+    public static void startThread() {}
+
+    /**
+     * Returns what certainly remains of the timeout of a write that has just been read.
+     *
+     * @throws com.nivaro.velocity.protocol.VelocityException if nothing does
+     */
+    public static Duration shortenTimeout(Duration timeout) {
+        long delayNanos = DETECTOR.getMaxDelayNanos(MonotonicClock.nanoTime());
+        Duration remaining = timeout.minusNanos(delayNanos);
+        if (delayNanos > 0 && remaining.toMillis() <= 0) {
+            throw PauseDetector.createRefusal();
+        }
+        return remaining;
+    }
+
+    private static void recordActivity() {
+        long nowNanos = MonotonicClock.nanoTime();
+        DETECTOR.recordActivity(nowNanos, nowNanos + INTERVAL_NANOS);
+    }
+}
