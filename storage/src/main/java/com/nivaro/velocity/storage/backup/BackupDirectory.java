@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.backup;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.FileVerifier;
 import com.nivaro.velocity.storage.checkpoint.PartitionStore;
 import com.nivaro.velocity.storage.file.ChunkFile;
@@ -58,10 +59,12 @@ public record BackupDirectory(Path root) {
                 .filter(name -> name.endsWith(CATALOG_SUFFIX))
                 .map(name -> name.substring(0, name.length() - CATALOG_SUFFIX.length()))
                 .toList();
-        Map<String, Long> logIndexSumById = new HashMap<>();
+        Map<String, LogSums> logSumsById = new HashMap<>();
         return ids.stream()
                 .sorted(Comparator.comparingLong(BackupCatalog::parseSequence)
-                        .thenComparingLong(id -> logIndexSumById.computeIfAbsent(id, this::sumLogIndexes)))
+                        .thenComparing(
+                                id -> logSumsById.computeIfAbsent(id, this::sumLogPositions),
+                                Comparator.comparingLong(LogSums::epochSum).thenComparingLong(LogSums::indexSum)))
                 .toList();
     }
 
@@ -196,24 +199,30 @@ public record BackupDirectory(Path root) {
         }
     }
 
+    /** Over all partitions. An index can fall at accepted data loss, but the epoch then rises. */
+    private record LogSums(long epochSum, long indexSum) {}
+
     /**
      * Orders backups with equal sequence numbers, such as those of release 0.1.0, whose times are of the command's
      * clock. An unreadable backup counts as the newest, so that a restore does not silently take an older one.
      */
-    private long sumLogIndexes(String id) {
+    private LogSums sumLogPositions(String id) {
         try {
             BackupCatalog catalog = readCatalog(id);
-            long sum = 0;
+            long epochSum = 0;
+            long indexSum = 0;
             for (int partition = 0; partition < catalog.getPartitionCount(); partition++) {
                 try (var links = CheckpointLinks.createLinks(
                         getPartitionDirectory(partition),
                         BackupFile.listStoredNames(catalog.filesByPartition().get(partition)))) {
-                    sum += FileVerifier.readLogIndex(links.directory(), partition);
+                    RecoveryPoint point = FileVerifier.readRecoveryPoint(links.directory(), partition);
+                    epochSum += point.epoch();
+                    indexSum += point.index();
                 }
             }
-            return sum;
+            return new LogSums(epochSum, indexSum);
         } catch (IOException unreadable) {
-            return Long.MAX_VALUE;
+            return new LogSums(Long.MAX_VALUE, Long.MAX_VALUE);
         }
     }
 

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.checkpoint.Manifest.WindowSegment;
 import com.nivaro.velocity.storage.file.ChunkFile;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -42,6 +43,16 @@ public final class FileVerifier {
         return released != null
                 ? released.getIndex()
                 : Manifest.readFrom(directory, partition).getIndex();
+    }
+
+    /** Returns the last log entry that the checkpoint of {@code partition} in {@code directory} covers. */
+    public static RecoveryPoint readRecoveryPoint(Path directory, int partition) throws IOException {
+        ReleasedManifest released = ReleasedManifest.findIn(directory, partition);
+        if (released != null) {
+            return Objects.requireNonNullElse(released.point(), RecoveryPoint.EMPTY);
+        }
+        StoredCheckpoint checkpoint = Manifest.readFrom(directory, partition).checkpoint();
+        return checkpoint == null ? RecoveryPoint.EMPTY : checkpoint.point();
     }
 
     static void verifyChunks(Path path, Pacer pacer) throws IOException {

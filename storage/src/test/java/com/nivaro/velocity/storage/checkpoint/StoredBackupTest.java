@@ -3,7 +3,11 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.processor.state.CheckpointCut;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.Hashes;
+import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.storage.backup.BackupCatalog;
 import com.nivaro.velocity.storage.backup.BackupDirectory;
 import com.nivaro.velocity.storage.backup.BackupFile;
@@ -120,6 +124,21 @@ final class StoredBackupTest {
                     .singleElement()
                     .asString()
                     .contains("Z-2 cannot be opened");
+        }
+    }
+
+    @Test
+    void ordersABackupAfterAcceptedDataLossLastAlthoughItsLogIsShorter() throws IOException {
+        try (StoreFixture beforeLoss = createStore();
+                var afterLoss = new StoreFixture(directory.resolve("lagging"), RECORD_COUNT)) {
+            try (var records = new RecordGeneration(1)) {
+                afterLoss.store.writeCheckpoint(
+                        new RecoveryPoint(1, Timelines.EPOCHS_PER_TIMELINE, new byte[0]),
+                        new CheckpointCut(records, List.of(), 1, 1, () -> new byte[1]));
+            }
+            String olderId = takeBackup(beforeLoss, 0, NOW).getId();
+            String newerId = takeBackup(afterLoss, 0, NOW.plusSeconds(1)).getId();
+            assertThat(getTarget().listIds()).containsExactly(olderId, newerId);
         }
     }
 

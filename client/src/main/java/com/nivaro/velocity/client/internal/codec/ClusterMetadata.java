@@ -63,7 +63,8 @@ public final class ClusterMetadata {
         // The aggregates that are hashes can change within a version.
         boolean isLatest = newSchema.getWireVersion() >= schema.getWireVersion();
         hashings.forEach(hashing -> getHasher(hashing.stream()).updateHashing(hashing, isLatest));
-        if (isNewer) {
+        // Upgraded nodes add members to the trailer of the same version.
+        if (isNewer || (isLatest && newSchema.hasSameEncoding(schema))) {
             updateStreams(newSchema);
             schema = newSchema;
         }
