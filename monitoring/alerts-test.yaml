@@ -39,6 +39,8 @@ tests:
       - {series: 'velocity_backup_max_age_seconds{instance="n1"}', values: 93600x40 93600x70}
       - {series: 'velocity_certificate_remaining_seconds{instance="n1"}', values: 2600000x40 2500000x70}
       - {series: 'velocity_schema_defects{instance="n1"}', values: 0x40 1x70}
+      - {series: 'velocity_credentials_digest{instance="n1"}', values: 7x40 8x70}
+      - {series: 'velocity_credentials_digest{instance="n2"}', values: 7x40 7x70}
       - {series: 'velocity_peer_refused{instance="n1"}', values: 0x40 1x70}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
@@ -70,6 +72,7 @@ tests:
           - {labels: '{alertname="VelocityBackupOverdue"}', value: 1}
           - {labels: '{alertname="VelocityCertificateExpiring"}', value: 1}
           - {labels: '{alertname="VelocityPeerRefused"}', value: 1}
+          - {labels: '{alertname="VelocityCredentialsDiffer"}', value: 1}
           - {labels: '{alertname="VelocitySchemaDefect"}', value: 1}
   # One connector rejects a record at its start, and another after 40 minutes.
   - interval: 1m

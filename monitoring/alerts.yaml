@@ -143,6 +143,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} refuses a node's certificate, or a second process with a node's id."
+      - alert: VelocityCredentialsDiffer
+        expr: count(count_values("digest", velocity_credentials_digest)) > 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The nodes accept different credentials, so a revoked one may still work. `velocity status` names them."
       - alert: VelocitySchemaDefect
         expr: max(velocity_schema_defects) > 0
         labels: {severity: warning}

@@ -9,6 +9,7 @@ import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -45,13 +46,21 @@ final class StatusMerger {
         layout.getNodes().forEach(node -> answers.put(node, OperatorCalls.getShardStatuses(call, node.id())));
         return FutureResults.whenAllDone(answers.values(), () -> {
             StatusMerger merger = new StatusMerger(call.cluster(), layout);
+            List<VelocityException> denials = new ArrayList<>();
             answers.forEach((node, answer) -> {
                 try {
                     merger.addNode(node, FutureResults.getResult(answer));
                 } catch (VelocityException exception) {
                     merger.addUnreachableNode(node, String.valueOf(exception.getMessage()));
+                    if (exception.getCode() == ErrorCode.FORBIDDEN) {
+                        denials.add(exception);
+                    }
                 }
             });
+            // A caller without the role has learnt nothing, so the nodes must not be shown as down.
+            if (!denials.isEmpty() && merger.nodes.stream().noneMatch(ClusterStatus.Node::reachable)) {
+                throw denials.get(0);
+            }
             return merger.createStatus();
         });
     }
@@ -106,13 +115,21 @@ final class StatusMerger {
         if (!unowned.isEmpty()) {
             problems.add("partitions %s have no reachable owner".formatted(unowned));
         }
-        if (problems.isEmpty()) {
+        if (problems.stream().allMatch(problem -> problem.contains(": " + ShardStatus.MOVE_PROGRESS_PREFIX))) {
             nodes.forEach(this::addReadinessProblem);
         }
         List<Map<String, Long>> nodeCounters =
                 nodes.stream().map(ClusterStatus.Node::counters).toList();
         problems.addAll(SchemaProblems.listProblems(nodeCounters));
         problems.addAll(BackupProblems.listProblems(nodeCounters));
+        Map<Integer, Map<String, Long>> countersByNodeId = new TreeMap<>();
+        nodes.forEach(node -> countersByNodeId.put(node.id(), node.counters()));
+        problems.addAll(SecurityProblems.compareCredentials(countersByNodeId));
+        problems.addAll(new StopSafety(layout, describeCluster(partitions)).listNodeProblems());
+        return describeCluster(partitions);
+    }
+
+    private ClusterStatus describeCluster(List<ClusterStatus.Partition> partitions) {
         return new ClusterStatus(
                 cluster.getClusterId(),
                 cluster.getSchema().version(),
@@ -133,7 +150,7 @@ final class StatusMerger {
         List<String> laggingGroups = layout.streamGroups()
                 .filter(group -> layout.hasReplica(group, node.id())
                         && !describePartition(group).canRelyOnReplica(node.id()))
-                .mapToObj(group -> group == ClusterLayout.METADATA_PARTITION ? "metadata" : String.valueOf(group))
+                .mapToObj(StopSafety::formatGroup)
                 .toList();
         if (!laggingGroups.isEmpty()) {
             problems.add("node %s, partitions %s: the replica is not current yet".formatted(node.id(), laggingGroups));

@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.request.RequestMeters;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.raft.RaftReplica;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -25,7 +26,7 @@ final class StatusReporter {
     }
 
     ShardStatus getStatus() {
-        long nowNanos = context.host().getMonotonicNanos();
+        long nowNanos = context.clockSampler().readClocks();
         Map<String, Long> counters = new TreeMap<>();
         counters.put("request_count", meters.getRequestCount());
         for (Replica replica : replicas.getAll()) {
@@ -33,6 +34,7 @@ final class StatusReporter {
             counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
             counters.merge("uncheckpointed_bytes", replica.getState().getUncheckpointedBytes(), Long::sum);
         }
+        addClockCounter(counters);
         context.host().addCounters(counters);
         return new ShardStatus(
                 Stream.concat(
@@ -48,17 +50,36 @@ final class StatusReporter {
                 replicas.getAll().stream()
                         .map(replica -> getGauges(replica, nowNanos))
                         .toList(),
-                context.clock().isKnown()
-                        ? context.host().getWallMillis() - context.clock().getTimeMillis()
-                        : 0);
+                getClockOffsetMillis());
+    }
+
+    /** Counters add up over a node's shards, so only the shard with the node's first partition reports it. */
+    private void addClockCounter(Map<String, Long> counters) {
+        List<Integer> partitions = context.layoutHolder()
+                .getLayout()
+                .getPartitions(context.config().nodeId(), 0, 1);
+        if (!partitions.isEmpty()
+                && replicas.findReplica(partitions.getFirst()) != null
+                && context.clock().isKnown()) {
+            counters.put("clock_offset_ms", getClockOffsetMillis());
+        }
+    }
+
+    private long getClockOffsetMillis() {
+        return context.clock().isKnown()
+                ? context.host().getWallMillis() - context.clock().getTimeMillis()
+                : 0;
     }
 
     private ShardStatus.Replica getStatus(Replica replica, long nowNanos) {
         RaftReplica raft = replica.getRaft();
         PartitionState state = replica.getState();
+        // The progress of a move hides no other problem.
+        boolean isServing =
+                raft.getProblem().isEmpty() || raft.getProblem().startsWith(ShardStatus.MOVE_PROGRESS_PREFIX);
         String overload = raft.isOwner() ? replica.getWrites().getAdmission().findWriteOverload() : null;
-        String problem = raft.isOwner() && raft.getProblem().isEmpty() ? state.findRestoreProblem() : null;
-        if (problem == null && raft.getProblem().isEmpty()) {
+        String problem = raft.isOwner() && isServing ? state.findRestoreProblem() : null;
+        if (problem == null && isServing) {
             problem = context.clockSampler().findProblem(state, nowNanos);
         }
         if (problem == null) {
@@ -66,12 +87,12 @@ final class StatusReporter {
         }
         String failure = replica.getReplicaState().getStorage().findFailure();
         if (problem == null && failure != null) {
-            problem = raft.getProblem().isEmpty() ? failure : raft.getProblem() + "; " + failure;
+            problem = isServing ? failure : raft.getProblem() + "; " + failure;
         }
         String backlog = raft.isOwner() ? replica.getDeltas().findBacklogProblem(nowNanos) : null;
         if (backlog != null && overload != null) {
             overload += "; " + backlog;
-        } else if (problem == null && raft.getProblem().isEmpty()) {
+        } else if (problem == null && isServing) {
             problem = backlog;
         }
         return new ShardStatus.Replica(

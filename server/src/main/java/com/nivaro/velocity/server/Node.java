@@ -2,8 +2,10 @@ package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.raft.RaftReplica;
@@ -61,6 +63,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -89,6 +92,7 @@ public final class Node implements AutoCloseable {
     private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
     private volatile @Nullable HttpGateway gateway;
+    private volatile boolean isStopping;
     private LongSupplier digestMismatchCount = () -> 0;
 
     private Node(NodeConfig config) {
@@ -132,6 +136,7 @@ public final class Node implements AutoCloseable {
     @Override
     public synchronized void close() {
         if (!resources.isEmpty()) {
+            isStopping = true;
             if (gateway != null) {
                 gateway.drainRequests(Duration.ofMillis(config.shutdownDelayMillis()));
             }
@@ -189,6 +194,9 @@ public final class Node implements AutoCloseable {
         monitor.addCounterSource(metadata::addCounters);
         rebootPreparations.add(metadata::prepareReboot);
         monitor.addCounterSource(counters -> counters.put("is_unready", gateway != null && isServing() ? 0L : 1L));
+        monitor.addCounterSource(counters -> counters.put(NodeConditions.IS_STOPPING, isStopping ? 1L : 0L));
+        monitor.addCounterSource(
+                counters -> context.peerMonitor().addLinkCounters(view.getLayout(), config.nodeId(), counters));
         MetricsRegistry registry = register(new MetricsRegistry());
         ShardMetrics shardMetrics = new ShardMetrics(registry);
         digestMismatchCount = shardMetrics::getDigestMismatchCount;
@@ -245,14 +253,11 @@ public final class Node implements AutoCloseable {
         metrics.registerCollectors(registry);
         monitor.addCounterSource(metrics::addCounters);
         repeatTask(scheduler, metrics::updateHistory, SLOW_TASK_INTERVAL);
-        gateway = register(HttpGateway.start(
-                config.httpAddress(),
-                localServer,
-                self.zone(),
-                tls,
-                security,
-                registry,
-                new NodeReadiness(shards)::isReady));
+        NodeReadiness readiness = new NodeReadiness(shards, () -> servesPartition(view.getLayout()));
+        HttpGateway started = register(HttpGateway.start(
+                config.httpAddress(), localServer, self.zone(), tls, security, registry, readiness::isReady));
+        gateway = started;
+        repeatTask(scheduler, () -> readiness.checkContact(started::getStatusAsync), SLOW_TASK_INTERVAL);
         if (pinner != null) {
             // Not earlier: thread pools are sized by the CPU count, which is that of the calling thread's affinity.
             repeatTask(scheduler, pinner::pinThreads, SLOW_TASK_INTERVAL);
@@ -263,6 +268,13 @@ public final class Node implements AutoCloseable {
                 config.listenAddress(),
                 shards.size(),
                 TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+    }
+
+    /** A replica that is still moving here does not count. */
+    private boolean servesPartition(ClusterLayout layout) {
+        return IntStream.range(0, layout.getPartitionCount())
+                .anyMatch(partition ->
+                        layout.getReplicas(partition).stream().anyMatch(node -> node.id() == config.nodeId()));
     }
 
     private String getLocalServer(NodeAddress self, @Nullable NodeTls tls) {

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server;
 
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.metadata.DiskReport;
@@ -50,6 +51,8 @@ final class ResourceMonitor implements NodeResources {
     /** A repair needs room for a copy of the largest partition. */
     private volatile long repairReserveBytes;
 
+    private volatile long requiredDiskBytes;
+    private volatile boolean isShortOfDisk;
     private volatile long freeDiskBytes;
     private volatile long stateDiskBytes;
     private volatile DiskReport diskReport;
@@ -88,7 +91,11 @@ final class ResourceMonitor implements NodeResources {
         counterSources.forEach(source -> source.accept(counters));
         counters.put("state_disk_bytes", stateDiskBytes);
         counters.put("free_disk_bytes", freeDiskBytes);
-        counters.put("disk_reserve_bytes", getDiskReserveBytes());
+        counters.put("disk_reserve_bytes", requiredDiskBytes);
+        counters.put(NodeConditions.IS_SHORT_OF_DISK, isShortOfDisk ? 1L : 0L);
+        counters.put(
+                NodeConditions.IS_SHORT_OF_MEMORY,
+                NativeMemory.getAllocatedBytes() > config.memoryBudgetBytes() ? 1L : 0L);
         counters.put("native_memory_bytes", NativeMemory.getAllocatedBytes());
         counters.put("memory_budget_bytes", config.memoryBudgetBytes());
         counters.put("process_cpu_nanos", system.getProcessCpuTime());
@@ -110,9 +117,10 @@ final class ResourceMonitor implements NodeResources {
                 || excessMemoryBytes
                         > Math.max(MIN_MEMORY_RESERVE_BYTES, config.memoryBudgetBytes() / MEMORY_RESERVE_DIVISOR);
         // Checkpoints have yet to write the recent changes, which are both in memory and in the log.
-        long requiredDiskBytes = diskReserveBytes + Math.min(NativeMemory.getAllocatedBytes(), log.getDiskBytes());
+        requiredDiskBytes = diskReserveBytes + Math.min(NativeMemory.getAllocatedBytes(), log.getDiskBytes());
+        isShortOfDisk = freeDiskBytes < requiredDiskBytes;
         String current = null;
-        if (freeDiskBytes < requiredDiskBytes) {
+        if (isShortOfDisk) {
             current = "node %s has less than %s MiB of free disk".formatted(config.nodeId(), requiredDiskBytes >> 20);
         } else if (excessMemoryBytes > 0) {
             current =

@@ -1,11 +1,13 @@
 package com.nivaro.velocity.client.admin;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 
-/** The counters with which a node reports on certificates and refused peers, and the status problems that follow. */
+/** The counters with which a node reports on certificates, credentials and refused peers, and the status problems that follow. */
 public final class SecurityProblems {
     /** Until the first expiry in the node's certificate chain, with its CA. Absent without TLS. */
     public static final String CERTIFICATE_REMAINING_SECONDS = "certificate_remaining_seconds";
@@ -15,6 +17,9 @@ public final class SecurityProblems {
 
     /** Present while TLS fails between the node and this one. */
     public static final String UNTRUSTED_NODE_ID = "untrusted_node_id";
+
+    /** Equal on nodes that accept the same credentials with the same roles. Absent without a credentials file. */
+    public static final String CREDENTIALS_DIGEST = "credentials_digest";
 
     private static final long EXPIRY_WARNING_DAYS = 30;
 
@@ -43,5 +48,24 @@ public final class SecurityProblems {
                     .formatted(nodeId, counters.get(UNTRUSTED_NODE_ID)));
         }
         return problems;
+    }
+
+    /** Returns a problem if a credential works on some nodes and not on others. */
+    public static List<String> compareCredentials(Map<Integer, Map<String, Long>> countersByNodeId) {
+        Map<Long, List<Integer>> nodeIdsByDigest = new LinkedHashMap<>();
+        countersByNodeId.forEach((nodeId, counters) -> {
+            Long digest = counters.get(CREDENTIALS_DIGEST);
+            if (digest != null) {
+                nodeIdsByDigest
+                        .computeIfAbsent(digest, key -> new ArrayList<>())
+                        .add(nodeId);
+            }
+        });
+        return nodeIdsByDigest.size() < 2
+                ? List.of()
+                : List.of("the credentials differ between %s; copy the current credentials_file to every node"
+                        .formatted(nodeIdsByDigest.values().stream()
+                                .map(nodeIds -> "nodes " + nodeIds)
+                                .collect(Collectors.joining(" and "))));
     }
 }

@@ -23,7 +23,7 @@ public record Request(ClientSession session, long id, long deadlineNanos, Reques
         return arrivalNanos + Math.clamp(frame.readVarLong(), 0, Limits.MAX_TIMEOUT_MILLIS) * 1_000_000;
     }
 
-    /** Returns the buffer for the response, which the caller writes at once. */
+    /** Returns the buffer for an answer, which the caller writes at once. A refusal is counted, but not timed. */
     public ByteWriter beginResponse() {
         if (sample != null) {
             sample.recordResponse();
@@ -69,6 +69,6 @@ public record Request(ClientSession session, long id, long deadlineNanos, Reques
         if (sample != null) {
             sample.recordRefusal(code);
         }
-        return beginResponse();
+        return session.beginResponse();
     }
 }

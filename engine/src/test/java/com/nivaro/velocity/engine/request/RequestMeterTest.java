@@ -2,10 +2,14 @@ package com.nivaro.velocity.engine.request;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.engine.host.Operation;
 import com.nivaro.velocity.engine.host.ShardObserver;
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class RequestMeterTest implements ShardObserver {
@@ -36,6 +40,27 @@ class RequestMeterTest implements ShardObserver {
                 .as("the untimed requests count in the next sample")
                 .containsExactly(8L, 1L, 1L);
         assertThat(reportedCount).isEqualTo(200_010);
+    }
+
+    @Test
+    void timesNoRefusedRequest() {
+        ClientSession session = new ClientSession() {
+            @Override
+            public ByteWriter beginResponse() {
+                return new ByteWriter();
+            }
+
+            @Override
+            public boolean isClosed() {
+                return false;
+            }
+        };
+        Supplier<Request> request = () -> new Request(session, 1, 0, meter.countRequest(NOW_NANOS - LATENCY_NANOS));
+        request.get().refuse(ErrorCode.NO_QUORUM, "");
+        request.get().redirect(2, 1);
+        assertThat(weights).isEmpty();
+        request.get().answerEmpty();
+        assertThat(weights).containsExactly(1L);
     }
 
     private List<Long> runInterval(int requestCount) {

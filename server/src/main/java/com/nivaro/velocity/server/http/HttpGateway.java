@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import com.nivaro.velocity.server.network.DescriptorBudget;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -143,6 +145,11 @@ public final class HttpGateway implements AutoCloseable {
                     new IOException(bindFuture.cause()));
         }
         return gateway;
+    }
+
+    /** Returns the cluster as this gateway's requests reach it. */
+    public CompletableFuture<ClusterStatus> getStatusAsync(Duration timeout) {
+        return client.getStatusAsync(timeout);
     }
 
     public InetSocketAddress getAddress() {

@@ -5,7 +5,7 @@ import com.nivaro.velocity.server.network.NetworkContext;
 import java.util.HashMap;
 import java.util.Map;
 
-/** The expiry of a node's certificate and the peers that it refuses, for its status and for Prometheus. */
+/** The expiry of a node's certificate, its credentials and the peers that it refuses, for its status and for Prometheus. */
 record SecurityMetrics(NetworkContext context) {
     void addCounters(Map<String, Long> counters) {
         context.peerMonitor().addCounters(counters);
@@ -24,6 +24,10 @@ record SecurityMetrics(NetworkContext context) {
                 "velocity_certificate_remaining_seconds",
                 "Time until the node's certificate, or one that it depends on, expires.",
                 remainingSeconds == null ? Double.POSITIVE_INFINITY : remainingSeconds.doubleValue());
+        builder.addGauge(
+                "velocity_credentials_digest",
+                "Equal on nodes that accept the same credentials with the same roles; 0 without credentials_file.",
+                counters.getOrDefault(SecurityProblems.CREDENTIALS_DIGEST, 0L));
         builder.addGauge(
                 "velocity_peer_refused",
                 "1 while TLS with another node fails, or a second process claims its id.",

@@ -27,7 +27,7 @@ public final class ShardMetrics implements ShardObserver {
                 "velocity_requests_total", "Requests that reached a shard.", "operation", List.of(Operation.values()));
         latencies = registry.addHistograms(
                 "velocity_request_duration_seconds",
-                "Time from a request's arrival at a shard to its response, from weighted samples.",
+                "Time from a request's arrival at a shard to its answer, without refusals, from weighted samples.",
                 "operation",
                 List.of(Operation.values()));
         errors = registry.addCounters(

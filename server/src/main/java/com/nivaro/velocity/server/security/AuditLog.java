@@ -12,6 +12,7 @@ import java.io.RandomAccessFile;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,7 +31,8 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Writes JSON Lines to a rotated file. Recording never blocks on the disk. Refusals have a queue of their own, whose
- * capacity per {@link #flushRecords} bounds their rate, so they cannot displace an action. Thread-safe.
+ * capacity per {@link #flushRecords} bounds their rate, so they cannot displace an action. Beyond it, each
+ * credential still gets its first refusal and a count of the others. Thread-safe.
  */
 final class AuditLog {
     static final long DEFAULT_MAX_FILE_BYTES = 64 << 20;
@@ -47,7 +50,12 @@ final class AuditLog {
     private final BlockingQueue<AuditRecord> refusals = new ArrayBlockingQueue<>(MAX_REFUSALS_PER_FLUSH);
     private final AtomicLong droppedActionCount = new AtomicLong();
     private final AtomicLong droppedRefusalCount = new AtomicLong();
+    private final Map<String, CredentialRefusals> refusalsByCredential = new ConcurrentHashMap<>();
     private long unwrittenCount;
+
+    /** The refusals of one credential since the last flush. */
+    private record CredentialRefusals(
+            long droppedCount, @Nullable AuditRecord overflowRecord) {}
 
     /** Discards every record if {@code file} is null. Throws if the file cannot be written. */
     AuditLog(@Nullable Path file, int nodeId, long maxFileBytes) throws IOException {
@@ -67,7 +75,17 @@ final class AuditLog {
     }
 
     void recordRefusal(AuditRecord record) {
-        if (file != null && !refusals.offer(record)) {
+        if (file == null) {
+            return;
+        }
+        boolean isQueued = refusals.offer(record);
+        if (record.credential() != null) {
+            refusalsByCredential.merge(
+                    record.credential(),
+                    new CredentialRefusals(0, isQueued ? null : record),
+                    (earlier, _) ->
+                            new CredentialRefusals(earlier.droppedCount + (isQueued ? 0 : 1), earlier.overflowRecord));
+        } else if (!isQueued) {
             droppedRefusalCount.incrementAndGet();
         }
     }
@@ -78,6 +96,18 @@ final class AuditLog {
         actions.drainTo(records);
         refusals.drainTo(records);
         long recordCount = records.size();
+        for (String credential : List.copyOf(refusalsByCredential.keySet())) {
+            CredentialRefusals recent = Objects.requireNonNull(refusalsByCredential.remove(credential));
+            if (recent.overflowRecord != null) {
+                records.add(recent.overflowRecord);
+                recordCount++;
+            }
+            if (recent.droppedCount > 0) {
+                records.add(new AuditRecord(
+                        Instant.now(), "refusals_dropped", credential, null, null, "count=" + recent.droppedCount));
+                recordCount += recent.droppedCount;
+            }
+        }
         recordCount += addCount(records, "actions_dropped", droppedActionCount.getAndSet(0));
         recordCount += addCount(records, "refusals_dropped", droppedRefusalCount.getAndSet(0));
         addCount(records, "records_lost", unwrittenCount);

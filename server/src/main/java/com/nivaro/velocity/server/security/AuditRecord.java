@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * One line of the audit log. No component may hold a key value or a secret.
  *
- * @param credential the caller's name; null if it has not authenticated
+ * @param credential the caller's name; null unless it has presented a credential that this process knows or knew
  * @param operation a frame type or route, such as {@code http:APPEND}
  */
 record AuditRecord(

@@ -1,11 +1,16 @@
 package com.nivaro.velocity.server.security;
 
+import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.server.config.ConfigException;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +25,10 @@ final class CredentialStore {
     private String previousText;
     private String lastFailure = "";
     private volatile Map<String, Principal> principalsByHash = Map.of();
+    private volatile long digest;
+
+    /** Also those of the credentials that this process has seen removed, so that their refusals can be attributed. */
+    private final Map<String, String> namesByHash = new ConcurrentHashMap<>();
 
     /** Throws {@link ConfigException} if the file is unreadable or invalid. */
     CredentialStore(Path file, AuditLog audit) {
@@ -33,6 +42,16 @@ final class CredentialStore {
     @Nullable
     Principal findPrincipal(String hash) {
         return principalsByHash.get(hash);
+    }
+
+    @Nullable
+    String findName(String hash) {
+        return namesByHash.get(hash);
+    }
+
+    /** Returns 48 bits, which a metric holds exactly, that depend on the credentials and their roles, but not their order. */
+    long getDigest() {
+        return digest;
     }
 
     /** Adopts a change once two calls in a row have read it, so that a half-written file revokes nothing. */
@@ -68,8 +87,19 @@ final class CredentialStore {
         recordMissing("credential_removed", principalsByHash, latest);
         recordMissing("credential_loaded", latest, principalsByHash);
         principalsByHash = Map.copyOf(latest);
+        latest.forEach((hash, principal) -> namesByHash.put(hash, principal.name()));
+        digest = computeDigest(latest);
         adoptedText = text;
         LOGGER.info("using {} credentials from {}", latest.size(), file);
+    }
+
+    private static long computeDigest(Map<String, Principal> principals) {
+        StringBuilder text = new StringBuilder();
+        new TreeMap<>(principals)
+                .forEach((hash, principal) -> text.append(hash).append(new TreeMap<>(principal.roleMasksByStream())));
+        return ByteBuffer.wrap(Hashes.computeSha256(text.toString().getBytes(StandardCharsets.UTF_8)))
+                        .getLong()
+                >>> 16;
     }
 
     /** Records {@code event} for each credential of {@code source} that {@code other} lacks or has with other roles. */

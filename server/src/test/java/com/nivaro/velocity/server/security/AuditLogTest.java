@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +41,21 @@ class AuditLogTest {
         List<String> lines = Files.readAllLines(file);
         assertThat(lines).hasSize(AuditLog.MAX_REFUSALS_PER_FLUSH + 2).anyMatch(line -> line.contains("admin_action"));
         assertThat(lines.getLast()).contains("refusals_dropped", "count=500");
+    }
+
+    @Test
+    void namesEveryCredentialWhoseRefusalsAreAboveTheRate() throws IOException {
+        Path file = directory.resolve("audit.jsonl");
+        AuditLog audit = new AuditLog(file, 1, AuditLog.DEFAULT_MAX_FILE_BYTES);
+        for (int index = 0; index < AuditLog.MAX_REFUSALS_PER_FLUSH + 500; index++) {
+            audit.recordRefusal(new AuditRecord(Instant.now(), "forbidden", "noisy", null, null, ""));
+        }
+        audit.recordRefusal(new AuditRecord(Instant.now(), "forbidden", "quiet", null, "http:DECIDE", ""));
+        audit.flushRecords();
+
+        assertThat(Files.readAllLines(file))
+                .anySatisfy(line -> assertThat(line).contains("quiet", "forbidden", "http:DECIDE"))
+                .anySatisfy(line -> assertThat(line).contains("noisy", "refusals_dropped", "count=500"));
     }
 
     @Test

@@ -14,6 +14,9 @@ public final class FailureDetector {
     /** Longer than the interval of clock samples, which is the least traffic between two replicas' nodes. */
     private static final long UNREACHABLE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
+    /** A silence that an operator should know of, because load does not cause it. */
+    private static final long DISCONNECTED_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     /** A peer that has just started loads classes and runs interpreted code, so its first delays are not typical. */
     private static final long SETTLING_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -25,6 +28,7 @@ public final class FailureDetector {
 
     private volatile boolean hasInput;
     private volatile boolean isReachable;
+    private volatile boolean isConnected;
     private long silenceNanos;
     private long reachableNanos;
     private double rememberedNanos;
@@ -40,6 +44,11 @@ public final class FailureDetector {
     /** Thread-safe. */
     boolean isReachable() {
         return isReachable;
+    }
+
+    /** Thread-safe. */
+    boolean isConnected() {
+        return isConnected;
     }
 
     long getSilenceNanos() {
@@ -60,9 +69,11 @@ public final class FailureDetector {
             silenceNanos = 0;
             isSuspected = false;
             isReachable = true;
+            isConnected = true;
             return false;
         }
         silenceNanos += elapsedNanos;
+        isConnected &= silenceNanos < DISCONNECTED_NANOS;
         isReachable &= silenceNanos < UNREACHABLE_NANOS;
         if (isSuspected
                 || !isSettled

@@ -1,6 +1,8 @@
 package com.nivaro.velocity.server.network.peer;
 
+import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.SecurityProblems;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import io.netty.channel.Channel;
@@ -48,6 +50,14 @@ public final class PeerMonitor {
     /** Adds the counters of {@code SecurityProblems} about refused peers. Thread-safe. */
     public void addCounters(Map<String, Long> counters) {
         refusals.addCounters(counters);
+    }
+
+    /** Adds a counter for each node that shares a partition with {@code nodeId}, and has fallen silent. Thread-safe. */
+    public void addLinkCounters(ClusterLayout layout, int nodeId, Map<String, Long> counters) {
+        layout.getPartitions(nodeId, 0, 1).stream()
+                .flatMap(partition -> layout.getHolders(partition).stream())
+                .filter(peer -> peer.id() != nodeId && !getDetector(peer.id()).isConnected())
+                .forEach(peer -> counters.put(NodeConditions.UNREACHABLE_NODE_PREFIX + peer.id(), 1L));
     }
 
     /** Reads the end of a peer's HELLO, and throws if another process is connected as {@code nodeId}. Thread-safe. */

@@ -1,0 +1,68 @@
+package com.nivaro.velocity.client.admin;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/** The counters with which a node reports what keeps it from serving with another zone, and their status problems. */
+public record NodeConditions(int nodeId, Map<String, Long> counters) {
+    /** 1 from the signal on, also while the node still serves. */
+    public static final String IS_STOPPING = "is_stopping";
+
+    public static final String IS_SHORT_OF_DISK = "is_short_of_disk";
+    public static final String IS_SHORT_OF_MEMORY = "is_short_of_memory";
+
+    /** The node's wall clock minus cluster time. Absent while that is unknown. */
+    public static final String CLOCK_OFFSET_MILLIS = "clock_offset_ms";
+
+    /** Followed by the id of a node that shares a partition, and present while no input arrives from it. */
+    public static final String UNREACHABLE_NODE_PREFIX = "unreachable_node_";
+
+    /** Two zones alone support no cluster time if their clocks differ by a little more. */
+    private static final long MAX_CLOCK_DIFFERENCE_MILLIS = 1_000;
+
+    /** Returns why the node cannot be one of the two that serve a partition, whichever the other is. */
+    public List<String> listOwnProblems() {
+        List<String> problems = new ArrayList<>();
+        if (getCounter(IS_STOPPING) > 0) {
+            problems.add("node %s is stopping".formatted(nodeId));
+        }
+        if (getCounter(IS_SHORT_OF_DISK) > 0) {
+            problems.add("node %s is short of free disk, and refuses writes as an owner".formatted(nodeId));
+        }
+        if (getCounter(IS_SHORT_OF_MEMORY) > 0) {
+            problems.add("node %s exceeds its memory_budget, and refuses writes as an owner".formatted(nodeId));
+        }
+        if (hasWrongClock()) {
+            problems.add("the clock of node %s differs from cluster time by %s ms"
+                    .formatted(nodeId, getCounter(CLOCK_OFFSET_MILLIS)));
+        }
+        return problems;
+    }
+
+    /** Returns why this node and {@code peer} cannot serve together, apart from their own problems. */
+    public List<String> listPairProblems(NodeConditions peer) {
+        List<String> problems = new ArrayList<>(listLinkProblems(peer));
+        problems.addAll(peer.listLinkProblems(this));
+        long differenceMillis = Math.abs(getCounter(CLOCK_OFFSET_MILLIS) - peer.getCounter(CLOCK_OFFSET_MILLIS));
+        if (differenceMillis > MAX_CLOCK_DIFFERENCE_MILLIS && !hasWrongClock() && !peer.hasWrongClock()) {
+            problems.add("the clocks of node %s and node %s differ by %s ms"
+                    .formatted(Math.min(nodeId, peer.nodeId), Math.max(nodeId, peer.nodeId), differenceMillis));
+        }
+        return problems;
+    }
+
+    private List<String> listLinkProblems(NodeConditions peer) {
+        return getCounter(UNREACHABLE_NODE_PREFIX + peer.nodeId) > 0
+                ? List.of("node %s gets no input from node %s; repair the link".formatted(nodeId, peer.nodeId))
+                : List.of();
+    }
+
+    private boolean hasWrongClock() {
+        return Math.abs(getCounter(CLOCK_OFFSET_MILLIS)) > MAX_CLOCK_DIFFERENCE_MILLIS;
+    }
+
+    private long getCounter(String name) {
+        return counters.getOrDefault(name, 0L);
+    }
+}
