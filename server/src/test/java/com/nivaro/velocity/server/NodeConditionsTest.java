@@ -34,7 +34,7 @@ final class NodeConditionsTest {
 
     @Test
     void reportsAWrongClockAStoppingNodeAndItsSilence() throws Exception {
-        cluster.setClockOffset(1, Duration.ofSeconds(-60));
+        cluster.setClockOffset(1, Duration.ofMinutes(-1));
         cluster.startAllNodes();
         try (VelocityClient client = cluster.connectClient()) {
             waitForProblem(client, "the clock of node 1");

@@ -9,6 +9,7 @@ import java.util.Map;
 record SecurityMetrics(NetworkContext context) {
     void addCounters(Map<String, Long> counters) {
         context.peerMonitor().addCounters(counters);
+        context.security().addCounters(counters);
         if (context.tls() != null) {
             counters.put(
                     SecurityProblems.CERTIFICATE_REMAINING_SECONDS,

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.security;
 
 import com.nivaro.velocity.client.Credential;
+import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -14,6 +15,7 @@ import java.net.SocketAddress;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -73,7 +75,9 @@ public final class NodeSecurity implements AutoCloseable {
         Principal principal = findPrincipal(hash);
         if (principal == null) {
             String message = secret == null ? "a credential is required" : "the credential is unknown or revoked";
-            audit.recordRefusal(new AuditRecord(Instant.now(), "unauthenticated", null, address, operation, message));
+            String revokedName = credentials == null ? null : credentials.findName(hash);
+            audit.recordRefusal(
+                    new AuditRecord(Instant.now(), "unauthenticated", revokedName, address, operation, message));
             throw new VelocityException(ErrorCode.UNAUTHENTICATED, message);
         }
         return new Caller(principal, hash, address);
@@ -97,6 +101,13 @@ public final class NodeSecurity implements AutoCloseable {
                 : schema.getStreams().stream()
                         .map(stream -> StreamHashings.describeHashing(schema, stream, secret, caller.principal()))
                         .toList();
+    }
+
+    /** Adds the counter with which the nodes' credentials are compared. */
+    public void addCounters(Map<String, Long> counters) {
+        if (credentials != null) {
+            counters.put(SecurityProblems.CREDENTIALS_DIGEST, credentials.getDigest());
+        }
     }
 
     /** Returns false once the credential of {@code caller} has been removed or its roles have changed. */
