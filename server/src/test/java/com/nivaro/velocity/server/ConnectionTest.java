@@ -27,7 +27,10 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.locks.LockSupport;
 import javax.net.ssl.SSLContext;
@@ -61,6 +64,27 @@ final class ConnectionTest {
             assertThat(Welcome.read(welcome).shardCount()).isEqualTo(2);
             assertThat(readResponse(socket).readByte()).isEqualTo(Responses.STATUS_OK);
         }
+    }
+
+    /** A slower machine answers fewer requests in a time slice, so the bound holds at any speed. */
+    @Test
+    void runsTheShardBetweenPipelinedRequests() throws IOException {
+        int requestCount = 5_000;
+        ByteWriter output = createClientHello();
+        for (int index = 0; index < requestCount; index++) {
+            writeRequest(output, FrameType.STATUS);
+        }
+        Map<Long, Integer> answerCountByIteration = new HashMap<>();
+        try (Socket socket = connect(output)) {
+            readFrame(socket);
+            for (int index = 0; index < requestCount; index++) {
+                ByteReader response = readResponse(socket);
+                assertThat(response.readByte()).isEqualTo(Responses.STATUS_OK);
+                answerCountByIteration.merge(
+                        ShardStatus.read(response).counters().get("loop_iteration_count"), 1, Integer::sum);
+            }
+        }
+        assertThat(Collections.max(answerCountByIteration.values())).isLessThan(1_000);
     }
 
     @Test

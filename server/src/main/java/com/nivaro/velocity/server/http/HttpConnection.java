@@ -161,6 +161,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     }
 
     private void receiveHead(ChannelHandlerContext context, HttpRequest head) {
+        RequestTarget.convertToOriginForm(head);
         request = head;
         receivingBody = true;
         keepAlive = HttpUtil.isKeepAlive(head);

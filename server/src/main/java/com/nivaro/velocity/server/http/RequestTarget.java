@@ -6,12 +6,16 @@ import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.input.StrictText;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +24,16 @@ import org.jspecify.annotations.Nullable;
  * @param segments the first is empty, because the path starts with a slash
  */
 record RequestTarget(List<String> segments, Map<String, List<String>> parameters) {
+    private static final Pattern ABSOLUTE_FORM = Pattern.compile("(?is)https?://([\\w.:\\[\\]-]++)(?:/|(?=\\?|$))(.*)");
+
+    /** RFC 9112 requires a server to accept a target with a scheme, and to take its authority for the Host header. */
+    static void convertToOriginForm(HttpRequest request) {
+        Matcher target = request.uri().startsWith("/") ? null : ABSOLUTE_FORM.matcher(request.uri());
+        if (target != null && target.matches()) {
+            request.setUri("/" + target.group(2)).headers().set(HttpHeaderNames.HOST, target.group(1));
+        }
+    }
+
     static RequestTarget parse(String uri) {
         // The default limit would silently drop the 1,025th min_position.
         QueryStringDecoder decoder = new QueryStringDecoder(uri, StandardCharsets.UTF_8, true, Integer.MAX_VALUE);

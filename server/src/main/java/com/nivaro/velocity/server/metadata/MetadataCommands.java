@@ -44,6 +44,7 @@ final class MetadataCommands {
         for (NodeAddress node : command.addedNodes()) {
             requireValidNode(layout, state.removedNodeIds(), node);
             if (layout.findNode(node.id()) != null) {
+                requireOwnAddress(layout, node, observations);
                 formerAddresses.add(layout.getNode(node.id()));
                 formerAddresses.add(layout.overrideAddresses(observations.getConfiguredNodes())
                         .getNode(node.id()));
@@ -57,6 +58,16 @@ final class MetadataCommands {
         List<PlannedMove> plan = PlacementPlanner.computePlan(layout, observations);
         requireSpace(layout, plan, command.drainedNodeIds(), observations);
         return state.withPlacement(layout, plan).withFormerAddresses(List.copyOf(formerAddresses));
+    }
+
+    /** With wrong addresses for two members, the group would lose the majority that a correction needs. */
+    private static void requireOwnAddress(ClusterLayout layout, NodeAddress node, Observations observations) {
+        NodeAddress own = observations.findOwnAddress(node.id());
+        if (own != null && !own.equals(node) && !layout.getNode(node.id()).equals(node)) {
+            throw createRefusal(("node %s runs with address=%s:%s, not %s:%s; set the new address in its own"
+                            + " configuration and restart it first")
+                    .formatted(node.id(), own.host(), own.port(), node.host(), node.port()));
+        }
     }
 
     /** A dead node is drained as far as its replicas fit, and so is a target, which thus cancels its moves. */

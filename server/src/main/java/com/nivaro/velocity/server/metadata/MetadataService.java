@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MetadataService {
     private static final long REPORT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long PUSH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
     private final int nodeId;
     private final int shardCount;
@@ -42,6 +43,7 @@ public final class MetadataService {
     private boolean isStoring;
     private boolean isDeletingLog;
     private long nextReportNanos;
+    private long nextPushNanos;
     private Map<String, Long> counters = Map.of();
 
     /** {@code snapshot} is durable and in effect. Each start needs a new {@code randomSeed}. */
@@ -57,6 +59,7 @@ public final class MetadataService {
         state = snapshot.state();
         durableSnapshot = snapshot;
         nextReportNanos = nowNanos;
+        nextPushNanos = nowNanos + PUSH_INTERVAL_NANOS;
         openReplica(nowNanos);
     }
 
@@ -64,7 +67,10 @@ public final class MetadataService {
     public void receiveFrame(int fromNodeId, ByteReader frame, long nowNanos) {
         observations.advanceTime(nowNanos);
         switch (MessageType.read(frame)) {
-            case REPORT -> receiveReport(fromNodeId, NodeReport.read(frame));
+            case REPORT -> {
+                receiveReport(fromNodeId, NodeReport.read(frame));
+                observations.setOwnAddress(fromNodeId, frame.hasRemaining() ? NodeAddress.read(frame) : null);
+            }
             case STATE -> adoptState(MetadataState.read(frame));
             case REPLICATION -> {
                 if (replica != null) {
@@ -114,6 +120,10 @@ public final class MetadataService {
                                     .getCounters()
                             : Map.of();
         }
+        if (nowNanos >= nextPushNanos) {
+            nextPushNanos = nowNanos + PUSH_INTERVAL_NANOS;
+            pushState();
+        }
         long deadlineNanos = nextReportNanos;
         if (replica != null) {
             replica.raft.recordReachedEpoch(state.serviceHistory().getReachedEpoch());
@@ -129,6 +139,7 @@ public final class MetadataService {
     private void sendReports() {
         NodeReport report = createReport();
         observations.addReport(nodeId, report);
+        observations.setOwnAddress(nodeId, findOwnAddress());
         List<NodeAddress> nodes = state.layout().getNodes();
         NodeAddress randomNode = nodes.get(random.nextInt(nodes.size()));
         for (NodeAddress node : nodes) {
@@ -137,6 +148,22 @@ public final class MetadataService {
                 sendReport(node.id(), report);
             }
         }
+    }
+
+    /** A node that was down while the others moved sends its reports to their former addresses. */
+    private void pushState() {
+        if (replica != null && replica.raft.isOwner()) {
+            state.layout().getNodes().stream()
+                    .filter(node -> node.id() != nodeId && !observations.isLive(node.id()))
+                    .forEach(node -> messenger.sendMessage(MessageType.STATE, node.id(), state::write));
+        }
+    }
+
+    private @Nullable NodeAddress findOwnAddress() {
+        return host.getConfiguredNodes().stream()
+                .filter(node -> node.id() == nodeId)
+                .findAny()
+                .orElse(null);
     }
 
     private NodeReport createReport() {
@@ -155,8 +182,15 @@ public final class MetadataService {
                 host.findNewerSchema());
     }
 
+    /** The sender's configured address ends the message, where release 0.2.0 ignores it. */
     private void sendReport(int toNodeId, NodeReport report) {
-        messenger.sendMessage(MessageType.REPORT, toNodeId, report::write);
+        NodeAddress ownAddress = findOwnAddress();
+        messenger.sendMessage(MessageType.REPORT, toNodeId, writer -> {
+            report.write(writer);
+            if (ownAddress != null) {
+                ownAddress.write(writer);
+            }
+        });
     }
 
     private void receiveReport(int fromNodeId, NodeReport report) {

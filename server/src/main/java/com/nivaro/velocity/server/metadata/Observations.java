@@ -23,6 +23,7 @@ final class Observations {
 
     private final Map<Integer, NodeSample> samples = new HashMap<>();
     private final Map<Integer, Long> completedTargetVersions = new HashMap<>();
+    private final Map<Integer, NodeAddress> ownAddresses = new HashMap<>();
     private final List<NodeAddress> configuredNodes;
     private final long startNanos;
     private long nowNanos;
@@ -42,6 +43,7 @@ final class Observations {
         Observations copy = new Observations(startNanos, configuredNodes);
         copy.nowNanos = nowNanos;
         copy.samples.putAll(samples);
+        copy.ownAddresses.putAll(ownAddresses);
         copy.completedTargetVersions.putAll(completedTargetVersions);
         return copy;
     }
@@ -60,6 +62,17 @@ final class Observations {
                     new ReplicaLoad(replica.appliedBytes(), previous == null ? 0 : computeRate(previous, replica)));
         }
         samples.put(nodeId, new NodeSample(nowNanos, report, loads));
+    }
+
+    /** Records the address that a node's own configuration gives it; null if it has not reported one. */
+    void setOwnAddress(int nodeId, @Nullable NodeAddress address) {
+        ownAddresses.compute(nodeId, (_, _) -> address);
+    }
+
+    /** Returns the address that a live node has reported as its own, or null. */
+    @Nullable
+    NodeAddress findOwnAddress(int nodeId) {
+        return isLive(nodeId) ? ownAddresses.get(nodeId) : null;
     }
 
     boolean isLive(int nodeId) {

@@ -63,10 +63,15 @@ public abstract class FrameHandler extends ChannelInboundHandlerAdapter {
         return receiving;
     }
 
-    final void receiveBufferedFrames() {
+    /** Returns false to leave further frames in {@link #frames}, until the next {@link #receiveBufferedFrames}. */
+    protected boolean canReceiveFrame() {
+        return true;
+    }
+
+    protected final void receiveBufferedFrames() {
         try {
             ByteReader frame;
-            while (receiving && (frame = frames.pollFrame(maxFrameBytes)) != null) {
+            while (receiving && canReceiveFrame() && (frame = frames.pollFrame(maxFrameBytes)) != null) {
                 receiveFrame(frame);
             }
         } catch (MalformedDataException exception) {

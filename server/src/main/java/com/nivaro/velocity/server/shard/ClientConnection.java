@@ -19,7 +19,8 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** One client's connection to a shard. A client that does not read its responses is paused, and then closed. */
+/** One client's connection to a shard. A client that does not read its responses is paused, and then closed, and one
+ * that sends many requests at once gets time slices. */
 final class ClientConnection extends FrameHandler implements ClientSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClientConnection.class);
 
@@ -32,6 +33,9 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private static final int MAX_RETAINED_BUFFER_BYTES = 1 << 20;
     private static final int MAX_IDLE_BUFFER_BYTES = 4 << 10;
 
+    /** The clock is read once for this many frames. */
+    private static final int FRAMES_PER_TIME_CHECK = 16;
+
     private final Shard shard;
     private final ClientConnections clients;
     private FrameAuthorizer authorizer;
@@ -43,6 +47,13 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private long pauseStartNanos;
     private boolean hasRecentInput;
     private long reportedBytes;
+    private int sliceFrameCount;
+    private long sliceStartNanos;
+
+    /** Whether the connection has used up its time slice, and reads nothing until its next one. */
+    private boolean isPreempted;
+
+    private boolean isContinuationQueued;
 
     ClientConnection(
             Channel channel, FrameBuffer frames, Shard shard, ClientConnections clients, FrameAuthorizer authorizer) {
@@ -73,6 +84,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         hasRecentInput = true;
+        sliceFrameCount = 0;
         reportBufferBytes();
         clients.enforceBufferLimit();
     }
@@ -81,7 +93,42 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         paused = !channel.isWritable();
         pauseStartNanos = System.nanoTime();
-        channel.config().setAutoRead(!paused && isReceiving());
+        scheduleInput();
+    }
+
+    @Override
+    protected boolean canReceiveFrame() {
+        if (isPreempted || ++sliceFrameCount % FRAMES_PER_TIME_CHECK != 0) {
+            return !isPreempted;
+        }
+        long nowNanos = System.nanoTime();
+        if (sliceFrameCount == FRAMES_PER_TIME_CHECK) {
+            sliceStartNanos = nowNanos;
+        } else if (nowNanos - sliceStartNanos > InputScheduler.TIME_SLICE_NANOS) {
+            isPreempted = true;
+            scheduleInput();
+        }
+        return !isPreempted;
+    }
+
+    /** A client that does not read its responses gets no time slice until it does. */
+    private void scheduleInput() {
+        channel.config().setAutoRead(!paused && !isPreempted && isReceiving());
+        if (isPreempted && !paused && !isContinuationQueued) {
+            isContinuationQueued = true;
+            clients.getInputScheduler().addContinuation(this::continueInput, channel.eventLoop());
+        }
+    }
+
+    private void continueInput() {
+        isContinuationQueued = false;
+        if (!paused && !isClosed()) {
+            isPreempted = false;
+            sliceFrameCount = 0;
+            receiveBufferedFrames();
+            sliceFrameCount = 0;
+            scheduleInput();
+        }
     }
 
     @Override

@@ -38,6 +38,7 @@ final class ClientConnections {
     private final Set<ClientConnection> connections = new HashSet<>();
     private final List<ClientConnection> dirtyConnections = new ArrayList<>();
 
+    private final InputScheduler inputScheduler = new InputScheduler();
     private final UnroutedRequests unroutedRequests;
     private ClusterLayout layout;
     private volatile Schema schema;
@@ -75,6 +76,10 @@ final class ClientConnections {
                 .write(writer);
         writer.endLengthPrefix(prefixOffset);
         return connection;
+    }
+
+    InputScheduler getInputScheduler() {
+        return inputScheduler;
     }
 
     UnroutedRequests getUnroutedRequests() {

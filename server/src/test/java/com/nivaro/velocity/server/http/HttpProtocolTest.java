@@ -67,6 +67,14 @@ class HttpProtocolTest {
     }
 
     @Test
+    void acceptsATargetInAbsoluteFormAndChecksItsAuthority() throws IOException {
+        http.get("http://127.0.0.1:7401/healthz").requireOk();
+        http.get("HTTPS://localhost/v1/streams/s/keys/card/c?sources=1")
+                .requireProblem(400, "invalid_input", "'sources'");
+        http.get("http://rebound.example/v1/status").requireProblem(403, "forbidden", "http_hosts");
+    }
+
+    @Test
     void closesTheLongestIdleConnectionsForNewOnesButNoneThatExecutes() throws IOException {
         http.send(RawHttpConnection.formatRequest("POST", EVENTS + "?timeout_ms=3000", "{'id':'a','fields':{}}"));
         List<RawHttpConnection> connections = new ArrayList<>();

@@ -73,6 +73,46 @@ class MetadataServiceTest {
     }
 
     @Test
+    void sendsTheStateToANodeThatKnowsNoCurrentAddress() {
+        Group group = new Group(1);
+        group.mutedNodeId = 6;
+        long version = group.commitCommand(new MetadataCommand.Rebalance(List.of(), List.of()))
+                .version();
+        group.nodes.get(5).snapshot = group.initialSnapshot;
+        group.resumeSteps[5] = Integer.MAX_VALUE;
+        group.runUntil(() -> group.nodes.stream()
+                .limit(5)
+                .allMatch(node -> node.snapshot.state().version() >= version));
+        group.nodes.get(5).start(1, group.step * STEP_NANOS);
+        group.resumeSteps[5] = 0;
+        group.runUntil(() -> group.nodes.get(5).snapshot.state().version() >= version);
+    }
+
+    @Test
+    void changesTheAddressOfALiveMemberOnlyToTheOneInItsConfiguration() {
+        Group group = new Group(1);
+        NodeAddress moved = new NodeAddress(6, NODES.get(5).zone(), "other", 6);
+        group.nodes.get(5).configuredNodes = List.of(moved);
+        group.commitCommand(new MetadataCommand.Rebalance(List.of(), List.of()));
+        int endStep = group.step + 50;
+        group.runUntil(() -> group.step > endStep);
+
+        var mistyped = new MetadataCommand.Rebalance(List.of(new NodeAddress(6, moved.zone(), "other", 66)), List.of());
+        List<CompletableFuture<MetadataState>> results = group.nodes.stream()
+                .map(node -> node.service.submitCommand(mistyped, false, Long.MAX_VALUE))
+                .toList();
+        group.runUntil(() -> results.stream().allMatch(CompletableFuture::isDone));
+        assertThat(results)
+                .allMatch(CompletableFuture::isCompletedExceptionally)
+                .anySatisfy(result -> assertThat(result.exceptionNow()).hasMessageContaining("other:6"));
+
+        assertThat(group.commitCommand(new MetadataCommand.Rebalance(List.of(moved), List.of()))
+                        .layout()
+                        .getNode(6))
+                .isEqualTo(moved);
+    }
+
+    @Test
     void activatesAFeatureLevelOnlyAfterEveryNodeHasStoredItUnderFaults() {
         for (int seed = 1; seed <= SEED_COUNT; seed++) {
             Group group = new Group(seed);
@@ -136,6 +176,11 @@ class MetadataServiceTest {
 
         boolean injectsFaults;
 
+        /** The node whose messages reach nobody, or 0. */
+        int mutedNodeId;
+
+        final MetadataSnapshot initialSnapshot;
+
         private final int seed;
         private final Random random;
         private final Map<Long, byte[]> encodingsByVersion = new HashMap<>();
@@ -146,9 +191,9 @@ class MetadataServiceTest {
             random = new Random(seed);
             MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 6, NODES), "")
                     .withFeatureLevels(FeatureLevels.FIRST);
+            initialSnapshot = new MetadataSnapshot(RecoveryPoint.EMPTY, state);
             for (NodeAddress node : NODES) {
-                nodes.add(new SimulatedMetadataNode(
-                        node.id(), new MetadataSnapshot(RecoveryPoint.EMPTY, state), this::recordCommittedState));
+                nodes.add(new SimulatedMetadataNode(node.id(), initialSnapshot, this::recordCommittedState));
                 nodes.getLast().start(random.nextLong(), 0);
             }
         }
@@ -196,7 +241,9 @@ class MetadataServiceTest {
             output.clear();
             while (frames.hasRemaining()) {
                 ByteReader frame = new ByteReader(frames.readBytes(frames.readInt()));
-                if (step >= resumeSteps[toNodeId - 1] && !(injectsFaults && random.nextInt(10) == 0)) {
+                if (fromNodeId != mutedNodeId
+                        && step >= resumeSteps[toNodeId - 1]
+                        && !(injectsFaults && random.nextInt(10) == 0)) {
                     nodes.get(toNodeId - 1).service.receiveFrame(fromNodeId, frame, step * STEP_NANOS);
                 }
             }

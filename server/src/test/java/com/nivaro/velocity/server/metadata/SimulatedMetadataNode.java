@@ -27,6 +27,7 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
     final Map<Integer, ByteWriter> outputByNode = new TreeMap<>();
     MetadataService service;
     MetadataSnapshot snapshot;
+    List<NodeAddress> configuredNodes = List.of();
     FeatureRange supportedLevels = FeatureRange.CURRENT_BUILD;
     int installedSnapshotCount;
 
@@ -149,7 +150,7 @@ final class SimulatedMetadataNode implements MetadataHost, LogStorage {
 
     @Override
     public List<NodeAddress> getConfiguredNodes() {
-        return List.of();
+        return configuredNodes;
     }
 
     @Override
