@@ -108,7 +108,7 @@ class StoredStateTest {
         firstSchema = Schema.parse(TEMPLATE.formatted(seed % 4 < 2 ? "" : "retention: 5m", filter, ""), "s.yaml");
         reference = new PartitionState(firstSchema, 0, 1, seed, null);
         openReplica();
-        logCommand(PartitionState::writeDigestCommand);
+        compareDigests();
         for (int step = 0; step < STEP_COUNT; step++) {
             runStep();
         }
@@ -222,6 +222,20 @@ class StoredStateTest {
         applyEntry(expected.toByteArray());
     }
 
+    /** Each state lists its keys in an order of its own, so both write a command that both apply. */
+    private void compareDigests() {
+        for (PartitionState owner : List.of(reference, replica)) {
+            ByteWriter entry = new ByteWriter().writeLong(now);
+            owner.writeDigestCommand(entry);
+            applyEntry(entry.toByteArray());
+            assertThat(replica.getDigest().getSampleValue())
+                    .as("digest after entry %s", log.size() - 1)
+                    .isEqualTo(reference.getDigest().getSampleValue());
+        }
+        assertThat(replica.getDigest().getMismatchCount()).isZero();
+        assertThat(reference.getDigest().getMismatchCount()).isZero();
+    }
+
     private void applyEntry(byte[] entry) {
         log.add(entry);
         assertThat(computeAnswer(replica, entry))
@@ -305,7 +319,7 @@ class StoredStateTest {
     }
 
     private void writeCheckpoint() throws IOException {
-        logCommand(PartitionState::writeDigestCommand);
+        compareDigests();
         CheckpointCut cut = replica.beginCheckpoint();
         RecoveryPoint point = new RecoveryPoint(log.size(), 1, new byte[0]);
         executeWrite(FrameType.APPEND, createAppend());
@@ -328,7 +342,7 @@ class StoredStateTest {
     private void checkExpiryOfAllEvents() throws IOException {
         writeCheckpoint();
         now += 40 * MINUTE;
-        logCommand(PartitionState::writeDigestCommand);
+        compareDigests();
         stored.store().writeCheckpoint(new RecoveryPoint(log.size(), 1, new byte[0]), replica.beginCheckpoint());
         Map<String, Long> counters = new HashMap<>();
         storage.addCounters(counters);
