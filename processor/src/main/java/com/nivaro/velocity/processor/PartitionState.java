@@ -136,6 +136,16 @@ public final class PartitionState implements AutoCloseable {
         }
     }
 
+    /** Returns whether the partition has applied a {@link CommandType#ACTIVATE_RULES}. */
+    public boolean hasActiveRules() {
+        return components.windows().getRules().isActive();
+    }
+
+    /** Returns whether a window table is near its largest number of keys, beyond which applying an event would fail. */
+    public boolean hasFullWindowTable() {
+        return components.windows().hasFullTable();
+    }
+
     public Schema getSchema() {
         return components.getSchema();
     }
@@ -289,7 +299,7 @@ public final class PartitionState implements AutoCloseable {
                 components.windows().beginCheckpoint(getLogTime()),
                 metadata.captureState(components),
                 EventExpiry.create(components)
-                        .keepEventsAfter(streamId -> components.windows().getReplayCutoff(streamId, getLogTime())));
+                        .keepEventsAfter(streamId -> components.windows().getDeletionCutoff(streamId, getLogTime())));
     }
 
     /** Frees the frozen records, once lookups in the storage find them. */

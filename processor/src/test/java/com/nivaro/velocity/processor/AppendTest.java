@@ -75,7 +75,10 @@ class AppendTest {
         assertConflict("e1", NOW, Map.of());
         assertConflict("e2", null, Map.of());
         assertConflict("e2", NOW + 1, Map.of());
-        assertConflict("e2", Long.MAX_VALUE, Map.of());
+        assertConflict("e2", NOW + 10_000, Map.of());
+        assertThatThrownBy(() -> append("e2", Long.MAX_VALUE, Map.of(), NOW))
+                .as("a conflict whose time would keep its segment on disk")
+                .hasFieldOrPropertyWithValue("code", ErrorCode.INVALID_INPUT);
         assertThat(append("e3", null, Map.of(), NOW).aggregates()).containsExactly(3L, 21L);
     }
 

@@ -159,7 +159,11 @@ class DecisionRulesTest {
             FieldValues state = new FieldValues(stream.stateFields());
             byte[] fields = {};
             DecisionEvaluator evaluator = new DecisionEvaluator(
-                    stream, components.windows().getWindows(0, 0).getResults(), event, state);
+                    stream,
+                    components.windows().getWindows(0, 0).getResults(),
+                    components.windows().getRules(),
+                    event,
+                    state);
             long lowestBytes = Long.MAX_VALUE;
             for (int round = 0; round < 10; round++) {
                 long startBytes = threads.getCurrentThreadAllocatedBytes();

@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.state.RetentionHorizon;
@@ -205,6 +206,9 @@ public final class EntryProposer implements CommandLog {
 
     /** An entry gets its time with its first command, so every command is checked at the time at which it is applied. */
     private void stampEntry() {
+        if (openEntry.getSize() == HEADER_BYTES && !state.hasActiveRules() && hasSecondLevel()) {
+            EvaluationRules.writeActivation(openEntry);
+        }
         if (openCommandCount == 0) {
             isOpenTimeUncertain = clock.isDisputed();
             logTime = isSteppingTime() ? logTime : Math.max(logTime, clock.getTimeMillis());

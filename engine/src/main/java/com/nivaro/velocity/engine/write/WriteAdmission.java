@@ -82,6 +82,9 @@ public final class WriteAdmission {
         if (currentOwner.get() != null && raft.getUnappliedBytes() > MAX_UNAPPLIED_BYTES) {
             return "replication is behind";
         }
+        if (replicaState.getState().hasFullWindowTable()) {
+            return "a window table of the partition has 24 GiB of keys; drop its aggregate, or wait until keys expire";
+        }
         if (replicaState.getCheckpointer().isBehind()) {
             return "checkpoints are behind";
         }

@@ -140,6 +140,16 @@ public final class Coverage {
         pendingEventCount = Math.max(0, pendingEventCount - passedEventCount);
     }
 
+    /** Returns whether a backfill is running for a window that no event ever leaves. */
+    public boolean isBackfillingLifetime() {
+        return isBackfilling && window instanceof TimeWindow.Lifetime;
+    }
+
+    /** Returns whether {@link #advanceBackfill} has counted as many events as the partition had when it added the column. */
+    public boolean hasPassedAllEvents() {
+        return pendingEventCount == 0;
+    }
+
     /** The backfill has skipped the events that had left the window, and those up to {@code deletedTime}. */
     public void completeBackfill(long logTime, long deletedTime) {
         isBackfilling = false;

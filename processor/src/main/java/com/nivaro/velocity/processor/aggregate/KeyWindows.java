@@ -4,6 +4,7 @@ import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.processor.window.Lateness;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
@@ -106,6 +107,23 @@ public final class KeyWindows implements AutoCloseable {
 
     public ColumnStore getColumns() {
         return columns;
+    }
+
+    /** Returns for how long a start needs the inputs of the replayed columns beyond their windows. */
+    public long getLatenessMillis() {
+        return columns.getStore().keepsExpiredEntries()
+                ? Lateness.computeMaxMillis(columns.getLongestReplayedMillis())
+                : 0;
+    }
+
+    /** Like {@link ColumnStore#getExpiryTime}, with the lateness. */
+    public long getExpiryTime(long time, long logTime) {
+        return columns.getExpiryTime(time + getLatenessMillis(), logTime);
+    }
+
+    /** Like {@link ColumnStore#getReplayCutoff}, with the lateness. */
+    public long getReplayCutoff(long logTime) {
+        return columns.getReplayCutoff(logTime - getLatenessMillis());
     }
 
     /** Advances past a key that has been validated before. */
@@ -217,7 +235,7 @@ public final class KeyWindows implements AutoCloseable {
         long time = requireValidTime(operation.baseTime + content.readSignedVarLong());
         operands.read(content);
         addLoadedEvent(operation, content.getArray(), time, logTime, false);
-        return columns.getExpiryTime(time, logTime);
+        return getExpiryTime(time, logTime);
     }
 
     private long applyOtherInput(WindowOperation operation, ByteReader content, long logTime) {
@@ -240,7 +258,7 @@ public final class KeyWindows implements AutoCloseable {
             BitSet skipped = operation.inputKind == KIND_CORRECTION ? NO_COLUMNS : markedColumns;
             columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, skipped, logTime);
         }
-        return columns.getExpiryTime(time, logTime);
+        return getExpiryTime(time, logTime);
     }
 
     /** Returns the columns that the input just applied has advanced, if it is a backfill or a coverage report. */

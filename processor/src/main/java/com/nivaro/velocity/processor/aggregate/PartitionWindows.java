@@ -16,14 +16,23 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
 public final class PartitionWindows implements AutoCloseable {
+    private static final long MAX_BACKFILL_DELAY_MILLIS = TimeUnit.HOURS.toMillis(1);
+
+    /** Leaves room for the commands in flight, and for replicas that free expired keys later. */
+    private static final double MAX_FILL_RATIO = 0.75;
+
+    private static final long FILL_CHECK_INTERVAL_MILLIS = 1000;
+
     private final int partitionCount;
     private final long hashSeed;
     private final WindowInputLog inputLog;
     private final ByteReader content = new ByteReader();
+    private final EvaluationRules rules = new EvaluationRules(this);
     private final List<EventStatistics> statisticsByStream = new ArrayList<>();
     private final List<ReplayRanges> replayRangesByStream = new ArrayList<>();
 
@@ -49,6 +58,8 @@ public final class PartitionWindows implements AutoCloseable {
 
     private KeyWindows[] currentWindows = {};
     private WindowSnapshots snapshots;
+    private long fillCheckTime;
+    private boolean hasFullTable;
 
     public PartitionWindows(Schema schema, int partitionCount, long hashSeed, WindowInputLog inputLog) {
         this.schema = schema;
@@ -106,6 +117,10 @@ public final class PartitionWindows implements AutoCloseable {
                 .toArray(int[][]::new);
     }
 
+    public EvaluationRules getRules() {
+        return rules;
+    }
+
     public EventStatistics getStatistics(int streamId) {
         return statisticsByStream.get(streamId);
     }
@@ -118,7 +133,24 @@ public final class PartitionWindows implements AutoCloseable {
     public long getReplayCutoff(int streamId, long logTime) {
         return getReplayRanges(streamId).isEmpty()
                 ? Long.MAX_VALUE
-                : getWindows(streamId, 0).getColumns().getReplayCutoff(logTime);
+                : getWindows(streamId, 0).getReplayCutoff(logTime);
+    }
+
+    /**
+     * Returns the event time up to which neither a start nor a backfill needs the records of a stream. A backfill pauses
+     * while the disk is full, so it delays deletion by a limited time.
+     */
+    public long getDeletionCutoff(int streamId, long logTime) {
+        boolean isBackfilling = listCoverages(streamId).stream().anyMatch(Coverage::isBackfillingLifetime);
+        long retentionMillis = schema.getStreams().get(streamId).retentionMillis();
+        return Math.min(
+                getReplayCutoff(streamId, logTime),
+                isBackfilling ? logTime - retentionMillis - MAX_BACKFILL_DELAY_MILLIS : Long.MAX_VALUE);
+    }
+
+    /** Returns whether a table was near its largest number of keys at a recent log time. */
+    public boolean hasFullTable() {
+        return hasFullTable;
     }
 
     /** Returns the current windows of a stream, by key index. */
@@ -240,11 +272,22 @@ public final class PartitionWindows implements AutoCloseable {
         for (int streamId = 0; streamId < replayRangesByStream.size(); streamId++) {
             getReplayRanges(streamId).expireEvents(getReplayCutoff(streamId, logTime));
         }
-        return snapshots.beginCheckpoint(logTime);
+        // The inputs from before a stream kept its expired entries have expiry times without the lateness.
+        long latenessMillis = Arrays.stream(currentWindows)
+                .mapToLong(KeyWindows::getLatenessMillis)
+                .max()
+                .orElse(0);
+        return Math.min(snapshots.beginCheckpoint(logTime), Math.max(0, logTime - latenessMillis));
     }
 
     /** See {@link WindowStore#setLogTime}. */
     public void setLogTime(long time) {
+        rules.limitStartTimes(time);
+        if (Math.abs(time - fillCheckTime) >= FILL_CHECK_INTERVAL_MILLIS) {
+            fillCheckTime = time;
+            hasFullTable = Arrays.stream(currentWindows)
+                    .anyMatch(key -> key.getColumns().getStore().getFillRatio() >= MAX_FILL_RATIO);
+        }
         for (KeyWindows keyWindows : currentWindows) {
             keyWindows.getColumns().getStore().setLogTime(time);
         }

@@ -43,6 +43,9 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private final long lastOffset;
     private final long cutoff;
 
+    /** A lifetime window also takes the events that have expired, but are still stored. */
+    private final boolean takesExpiredEvents;
+
     /** The offsets of the selected events by record key, in ascending order. */
     private final SequencedMap<ByteBuffer, Long> offsetsByKey = new LinkedHashMap<>();
 
@@ -53,7 +56,12 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
     private long deltaBytes;
 
     private BackfillBatch(
-            StreamDefinition stream, DeltaSizes deltaSizes, List<Coverage> coverages, ApplyProgress progress) {
+            StreamDefinition stream,
+            DeltaSizes deltaSizes,
+            List<Coverage> coverages,
+            ApplyProgress progress,
+            boolean hasActiveRules) {
+        takesExpiredEvents = hasActiveRules && coverages.stream().anyMatch(Coverage::isBackfillingLifetime);
         this.stream = stream;
         this.deltaSizes = deltaSizes;
         horizon = progress.getHorizon();
@@ -75,7 +83,12 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                     .filter(Coverage::isBackfilling)
                     .toList();
             if (!coverages.isEmpty()) {
-                return new BackfillBatch(stream, DeltaSizes.create(windows.getSchema(), stream), coverages, progress);
+                return new BackfillBatch(
+                        stream,
+                        DeltaSizes.create(windows.getSchema(), stream),
+                        coverages,
+                        progress,
+                        windows.getRules().isActive());
             }
         }
         return null;
@@ -141,7 +154,8 @@ public final class BackfillBatch implements RecordScan, PreparedWrite {
                 loggedEnd = ScanPosition.afterOffset(offsets.get(index - 1));
                 break;
             }
-            EventRecord event = EventRecord.findRetained(stored[index], horizon.getExpiredTime(stream, timeMillis));
+            EventRecord event = EventRecord.findRetained(
+                    stored[index], takesExpiredEvents ? Long.MIN_VALUE : horizon.getExpiredTime(stream, timeMillis));
             // At another offset is a later event that uses the id of an expired one. The scan reaches it in its turn.
             if (event != null && event.offset() == offsets.get(index) && !event.isRejected()) {
                 entry.writeBoolean(true).writeSizedBytes(keys[index]).writeSizedBytes(event.array());

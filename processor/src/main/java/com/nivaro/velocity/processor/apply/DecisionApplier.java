@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 final class DecisionApplier {
     private static final String LATE_EVENT_MESSAGE =
             "time is before the current window of an aggregate that the decision"
-                    + " reads, so the event cannot be checked against its own period";
+                    + " reads, or further behind the cluster time than its sliding window allows, so the event cannot be checked against its own period";
 
     private final int streamId;
     private final ApplyProgress progress;
@@ -63,8 +63,8 @@ final class DecisionApplier {
         event = new FieldValues(stream.fields());
         updatedEvent = new FieldValues(stream.fields());
         state = new FieldValues(stream.stateFields());
-        evaluator =
-                new DecisionEvaluator(stream, windows.getWindows(streamId, 0).getResults(), event, state);
+        evaluator = new DecisionEvaluator(
+                stream, windows.getWindows(streamId, 0).getResults(), windows.getRules(), event, state);
     }
 
     /** Applies the rest of a {@code CommandType#DECIDE} after {@code body}, and returns the value of the outcome record. */

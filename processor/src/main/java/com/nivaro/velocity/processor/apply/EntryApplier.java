@@ -57,12 +57,17 @@ public final class EntryApplier {
     public void applyEntry(long entryEpoch, byte[] payload, int offset, @Nullable AnswerSink sink) {
         epoch = entryEpoch;
         entry.wrap(payload, offset, payload.length - offset);
+        long previousLogTime = components.progress().getLogTime();
         components.progress().advanceLogTime(entry.readLong());
         windows.setLogTime(components.progress().getLogTime());
         while (entry.hasRemaining()) {
             CommandType type = CommandType.read(entry);
             int length = entry.readVarInt();
             int start = entry.skipBytes(length);
+            if (type == CommandType.ACTIVATE_RULES) {
+                windows.getRules().activateRules(components.progress().getOffset(), previousLogTime);
+                continue;
+            }
             if (type == CommandType.DELIVER_RUNS || type == CommandType.DELIVER) {
                 decodeRuns(type, runs.wrap(payload, start, length), sink);
             } else if (type == CommandType.SKIP_DELTAS) {
@@ -272,6 +277,7 @@ public final class EntryApplier {
                     REPEAT_BINDING,
                     REPLAY_ANSWER,
                     OMITTED,
+                    ACTIVATE_RULES,
                     MARK_HISTORY -> {}
         }
         return null;

@@ -83,14 +83,10 @@ final class EventAggregator {
         if (primary.loadEvent(event)) {
             primary.addLoadedEvent(primaryKey, array, time, logTime, loadsTotals);
             if (replayRanges == null) {
-                long expiryTime = primary.getColumns().getExpiryTime(time, logTime);
+                long expiryTime = primary.getExpiryTime(time, logTime);
                 primary.writeInput(KeyWindows.KIND_EVENT, event, inputLog.beginInputs(expiryTime, logTime));
             } else {
-                replayRanges.addEvent(
-                        progress.getOffset(),
-                        time,
-                        logTime,
-                        primary.getColumns().getLongestReplayedMillis());
+                replayRanges.addEvent(progress.getOffset(), time, logTime, logTime - primary.getReplayCutoff(logTime));
             }
         } else if (loadsTotals) {
             primary.loadTotals(array, primaryKey.keyOffset, primaryKey.keyLength, logTime);

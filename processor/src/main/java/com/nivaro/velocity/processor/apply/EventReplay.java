@@ -56,7 +56,7 @@ public final class EventReplay implements RecordScan {
         streamId = stream.id();
         primaryIndex = windows.getWindowsIndex(streamId, 0);
         primary = windows.getWindows(primaryIndex);
-        cutoff = primary.getColumns().getReplayCutoff(logTime);
+        cutoff = primary.getReplayCutoff(logTime);
         values = new FieldValues(stream.fields());
         event = new AggregatedEvent(stream);
         Arrays.setAll(keys, index -> new WindowOperation());

@@ -16,7 +16,9 @@ import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /** Applies a new version of the schema, and the backfill of its aggregates. */
@@ -54,6 +56,7 @@ public final class SchemaApplier {
             }
         }
         components.changeSchema(schema);
+        windows.getRules().followSchema(progress.getLogTime());
         for (StreamDefinition stream : schema.getStreams()) {
             for (KeyWindows key : windows.listWindows(stream.id())) {
                 for (Coverage coverage : key.getColumns().listCoverages()) {
@@ -81,9 +84,17 @@ public final class SchemaApplier {
         EventAggregator aggregator = new EventAggregator(stream, components);
         FieldValues values = new FieldValues(stream.fields());
         long logTime = progress.getLogTime();
+        // Such a column counts the events that it takes, and so knows whether retention has deleted any.
+        Map<Coverage, Long> fedCounts = new HashMap<>();
+        windows.listCoverages(stream.id()).stream()
+                .filter(coverage ->
+                        coverage.isBackfillingLifetime() && windows.getRules().wasActiveAt(coverage.getAddedOffset()))
+                .forEach(coverage -> fedCounts.put(coverage, 0L));
         while (command.readBoolean()) {
             byte[] recordKey = command.readSizedBytes();
             EventRecord event = EventRecord.decode(command.readSizedBytes());
+            fedCounts.replaceAll(
+                    (coverage, count) -> count + (coverage.includesEvent(recordKey, event.offset()) ? 0 : 1));
             aggregator.backfillEvent(
                     recordKey,
                     event.time(),
@@ -99,9 +110,14 @@ public final class SchemaApplier {
                     .filter(continuesHere)
                     .filter(coverage -> !coverage.getScanPosition().hasReached(end))
                     .toList();
-            advancing.forEach(coverage -> coverage.advanceBackfill(end, passedEventCount));
+            advancing.forEach(
+                    coverage -> coverage.advanceBackfill(end, fedCounts.getOrDefault(coverage, passedEventCount)));
             if (end.isEnd() && !advancing.isEmpty()) {
-                advancing.forEach(coverage -> coverage.completeBackfill(logTime, findDeletedTime(stream)));
+                advancing.forEach(coverage -> coverage.completeBackfill(
+                        logTime,
+                        fedCounts.containsKey(coverage) && coverage.hasPassedAllEvents()
+                                ? EventStatistics.NO_TIME
+                                : findDeletedTime(stream)));
                 announceCoverage(key);
             }
         }

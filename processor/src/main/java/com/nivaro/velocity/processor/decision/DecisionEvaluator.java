@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.decision;
 
 import com.nivaro.velocity.processor.aggregate.AggregateResults;
+import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.DecisionTarget;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
@@ -55,6 +56,7 @@ public final class DecisionEvaluator {
     }
 
     private final StreamDefinition stream;
+    private final EvaluationRules rules;
     private final FieldValues event;
     private final FieldValues state;
     private final DecisionValues values;
@@ -65,11 +67,16 @@ public final class DecisionEvaluator {
 
     /** The caller loads {@code event}, unless the decision is on a key, and {@code state} before each evaluation. */
     public DecisionEvaluator(
-            StreamDefinition stream, AggregateResults aggregates, FieldValues event, FieldValues state) {
+            StreamDefinition stream,
+            AggregateResults aggregates,
+            EvaluationRules rules,
+            FieldValues event,
+            FieldValues state) {
         this.stream = stream;
         this.event = event;
         this.state = state;
-        values = new DecisionValues(stream, aggregates, event, state);
+        this.rules = rules;
+        values = new DecisionValues(stream, aggregates, rules, event, state);
         evaluator = new Evaluator(values);
     }
 
@@ -83,6 +90,7 @@ public final class DecisionEvaluator {
         DecisionDefinition decision = stream.decisions().get(body.decisionId());
         isLegacy = isLegacyCommand;
         isEventTooLate = false;
+        evaluator.setUsesStandardComparisons(rules.isActive() && !isLegacy);
         values.loadRequest(body, eventTime, logTime, decision.target() == DecisionTarget.APPEND && !isLegacy);
         return computeVerdict(decision);
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.decision;
 
 import com.nivaro.velocity.processor.aggregate.AggregateResults;
+import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.expression.Member;
 import com.nivaro.velocity.processor.expression.MemberValues;
@@ -18,6 +19,7 @@ final class DecisionValues implements MemberValues {
     private static final int NO_AGGREGATE = -1;
 
     private final int primaryKeyId;
+    private final EvaluationRules rules;
     private final AggregateResults aggregates;
     private final FieldValues event;
     private final FieldValues state;
@@ -32,7 +34,13 @@ final class DecisionValues implements MemberValues {
 
     private int loadedAggregateId;
 
-    DecisionValues(StreamDefinition stream, AggregateResults aggregates, FieldValues event, FieldValues state) {
+    DecisionValues(
+            StreamDefinition stream,
+            AggregateResults aggregates,
+            EvaluationRules rules,
+            FieldValues event,
+            FieldValues state) {
+        this.rules = rules;
         this.aggregates = aggregates;
         this.event = event;
         this.state = state;
@@ -103,14 +111,18 @@ final class DecisionValues implements MemberValues {
                 && window instanceof CalendarWindow
                 && checkedTime >= window.getExpiryTime(logTime);
         if (aggregateId != loadedAggregateId) {
-            loadedAggregateId = aggregateId;
             DecisionBody request = getBody();
-            aggregates.loadAggregate(
-                    aggregateId,
-                    request.array(),
-                    request.keyOffset(),
-                    request.keyLength(),
-                    isInNextPeriod ? checkedTime : logTime);
+            if (checkedTime >= logTime) {
+                aggregates.loadAggregate(
+                        aggregateId,
+                        request.array(),
+                        request.keyOffset(),
+                        request.keyLength(),
+                        isInNextPeriod ? checkedTime : logTime);
+            } else if (!rules.tryLoadAggregate(request, aggregateId, checkedTime, logTime)) {
+                return Presence.EXPIRED;
+            }
+            loadedAggregateId = aggregateId;
         }
         return aggregates.getPresence(aggregateId);
     }

@@ -77,6 +77,11 @@ public enum CommandType {
     /** From feature level 2: the aggregates of the later answers of this entry are incomplete. The body is empty. */
     UNCERTAIN_TIME(22),
 
+    /**
+     * Activates the {@code EvaluationRules} of the second feature level. It is the first command of its entry, and takes no
+     * offset and no answer. The body is empty.
+     */
+    ACTIVATE_RULES(70),
     /** The end of a restore from backup: the {@code var} time from which writes may be lost. */
     RESTORE(40),
 

@@ -138,7 +138,10 @@ public record PreparedAppend(
      * record must outlive the request's time; and a request whose time has expired may have been stored earlier.
      */
     private void writeConflict(EventRecord original, long timeMillis, ByteWriter entry) {
-        String violation = horizon.canExpire(stream) ? findTimeViolation(timeMillis) : null;
+        // A recorded conflict keeps its segment on disk until its time has expired, also under a later retention.
+        String violation = horizon.canExpire(stream) || time > timeMillis + Limits.MAX_FUTURE_MILLIS
+                ? findTimeViolation(timeMillis)
+                : null;
         if (violation != null) {
             CommandType.writeRefusal(ErrorCode.INVALID_INPUT, violation, entry);
         } else if (time > original.conflictTime()) {

@@ -42,10 +42,12 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         components.lineage().writeCheckpoint(metadata);
         new TimeSteps(components).writeCheckpoint(metadata);
         List<byte[]> outboxParts = components.outbox().encodeCheckpoint();
+        ByteWriter lastSection = new ByteWriter();
+        components.windows().getRules().writeCheckpoint(lastSection);
         return () -> {
             ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
             outboxParts.forEach(encoded::writeBytes);
-            return encoded.toByteArray();
+            return encoded.writeBytes(lastSection.toByteArray()).toByteArray();
         };
     }
 
@@ -86,6 +88,7 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         components
                 .outbox()
                 .restoreCheckpoint(metadata, isReleased, components.progress().getOffset());
+        components.windows().getRules().restoreCheckpoint(metadata);
         metadata.requireEnd();
     }
 }

@@ -35,6 +35,9 @@ public abstract class AggregateTable implements AutoCloseable {
     private final int entryLongs;
     private final TableClock clock;
 
+    /** How long entries are kept after they have left the window. */
+    private long latenessMillis;
+
     AggregateTable(TimeWindow window, SortedEntries.Layout layout) {
         this.window = window;
         clock = new TableClock(window);
@@ -87,7 +90,7 @@ public abstract class AggregateTable implements AutoCloseable {
     public final void loadResult(WindowKey key, long asOf, long[] results, int resultIndex) {
         results[resultIndex] = 0;
         results[resultIndex + 1] = 0;
-        long cutoff = getCutoff(asOf);
+        long cutoff = window.getCutoff(clock.getTime(asOf));
         if (trees.tryOpenKey(key, cutoff)) {
             computeResult(cutoff, results, resultIndex);
             trees.closeUnchanged();
@@ -103,8 +106,16 @@ public abstract class AggregateTable implements AutoCloseable {
         return clock;
     }
 
+    /** See {@link WindowStore#setKeepsExpiredEntries}. */
+    final void setKeepsExpiredEntries(boolean keepsEntries) {
+        latenessMillis = keepsEntries && window instanceof TimeWindow.Sliding sliding
+                ? Lateness.computeMaxMillis(sliding.lengthMillis())
+                : 0;
+    }
+
+    /** Returns the time up to which entries may be freed at log time {@code asOf}. */
     final long getCutoff(long asOf) {
-        return window.getCutoff(clock.getTime(asOf));
+        return window.getCutoff(clock.getTime(asOf) - latenessMillis);
     }
 
     boolean sweepSlice(long logTime) {

@@ -78,6 +78,11 @@ final class RecordPool {
         return freedPageCount;
     }
 
+    /** Returns the fraction of all possible pages that the records would fill. */
+    double getFillRatio() {
+        return (double) recordCount / recordsPerPage / (1 << (ID_BITS - INDEX_BITS));
+    }
+
     /** Returns a number above that of every page. */
     int getPageLimit() {
         return addresses.length;

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.window.tree.BlockCache;
 import com.nivaro.velocity.processor.window.tree.Int128;
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Running totals per key of values that fit a {@linkplain EntryCodec digit}. An event adds its values to its key's
@@ -39,6 +40,8 @@ final class SlidingTotals implements AutoCloseable {
     private final int columnCount;
     private final int readTotalsOffset;
     private long latestTime = Long.MIN_VALUE;
+    private @Nullable ExpiredTotals expiredTotals;
+    private int digitIndex;
 
     /** The length of {@code buffer} is the number of entries in a slice. It and {@code prefetcher} may be shared. */
     SlidingTotals(EntryCodec codec, long[] buffer, Prefetcher prefetcher) {
@@ -54,6 +57,12 @@ final class SlidingTotals implements AutoCloseable {
     /** See {@link PageChecksums#verifyNextPage}. */
     boolean verifyNextPage() {
         return checksums.verifyNextPage();
+    }
+
+    /** Passes the entries that expire from now on to {@code target}, as the digits at {@code index}. */
+    void setExpiredTotals(@Nullable ExpiredTotals target, int index) {
+        expiredTotals = target;
+        digitIndex = index;
     }
 
     KeyTable getKeys() {
@@ -135,7 +144,11 @@ final class SlidingTotals implements AutoCloseable {
             updateReadTotals(queue.advanceReadEdge(logCutoff, buffer, prefetcher), -1);
         }
         if (queue.getNextReadTime() > logCutoff && queue.getNextLogTime() <= logCutoff) {
-            removeEntries(queue.advanceLogEdge(logCutoff, buffer));
+            if (expiredTotals == null) {
+                removeEntries(queue.advanceLogEdge(logCutoff, buffer));
+            } else {
+                moveEntries(expiredTotals, logCutoff);
+            }
         }
         return queue.getNextLogTime() <= logCutoff;
     }
@@ -143,6 +156,19 @@ final class SlidingTotals implements AutoCloseable {
     @Override
     public void close() {
         allocator.close();
+    }
+
+    /** An entry does not contain its time, so the log edge moves by one millisecond at a time. */
+    private void moveEntries(ExpiredTotals target, long logCutoff) {
+        for (int movedCount = 0; movedCount < buffer.length && queue.getNextLogTime() <= logCutoff; ) {
+            long time = queue.getNextLogTime();
+            int entryCount = queue.advanceLogEdge(time, buffer);
+            for (int index = 0; index < entryCount; index++) {
+                target.addEntry(keys, buffer[index], digitIndex, time, logCutoff);
+            }
+            removeEntries(entryCount);
+            movedCount += entryCount;
+        }
     }
 
     private void prefetchContents(int entryCount) {

@@ -39,6 +39,8 @@ public final class WindowStore implements AutoCloseable {
 
     private long logTime = Long.MIN_VALUE;
     private long readTime = Long.MIN_VALUE;
+    private long earlierWindowMillis;
+    private boolean keepsExpiredEntries;
     private boolean isClosed;
 
     public WindowStore(List<WindowSpec> windows, long hashSeed) {
@@ -70,6 +72,33 @@ public final class WindowStore implements AutoCloseable {
                 .filter(table -> table.hasAnyColumn(liveColumns))
                 .toArray(WindowTable[]::new);
         otherTables = aggregateTables.toArray(AggregateTable[]::new);
+    }
+
+    /**
+     * Makes the present tables keep the entries that leave a sliding window from now on for its {@link Lateness}, so that
+     * they can be read at a time before log time.
+     */
+    public void setKeepsExpiredEntries(boolean keepsEntries) {
+        keepsExpiredEntries = keepsEntries;
+        Arrays.stream(tables).forEach(table -> table.setKeepsExpiredEntries(keepsEntries));
+        Arrays.stream(otherTables).forEach(table -> table.setKeepsExpiredEntries(keepsEntries));
+    }
+
+    public boolean keepsExpiredEntries() {
+        return keepsExpiredEntries;
+    }
+
+    /**
+     * Makes each {@link #read} until {@link #endEarlierReads} one of the windows of {@code windowMillis} alone, at an {@code
+     * asOf} before {@code currentLogTime}; see {@link #setKeepsExpiredEntries}. It includes the events after {@code asOf}.
+     */
+    public void beginEarlierReads(long windowMillis, long currentLogTime) {
+        earlierWindowMillis = windowMillis;
+        logTime = currentLogTime;
+    }
+
+    public void endEarlierReads() {
+        earlierWindowMillis = 0;
     }
 
     /** Returns the clocks of all tables, in an order that only the schema determines. */
@@ -149,6 +178,14 @@ public final class WindowStore implements AutoCloseable {
     public void read(long hash, byte[] array, int offset, int length, long asOf, long[] totals) {
         beginAccess(hash, array, offset, length);
         Arrays.fill(totals, 0, 2 * columnCount, 0);
+        if (earlierWindowMillis > 0) {
+            for (WindowTable table : tables) {
+                if (table.getWindowMillis() == earlierWindowMillis) {
+                    table.readEarlierTotals(key, asOf, logTime, totals);
+                }
+            }
+            return;
+        }
         readTime = asOf == logTime ? readTime : asOf;
         for (WindowTable table : tables) {
             table.readTotals(key, asOf, asOf == logTime, totals);
@@ -203,6 +240,14 @@ public final class WindowStore implements AutoCloseable {
             keyCount = Math.max(keyCount, table.trees.getKeys().getKeyCount());
         }
         return keyCount;
+    }
+
+    /** Returns the highest fraction of the ids for its keys that a table uses. They suffice for 32 GiB of records. */
+    public double getFillRatio() {
+        return listKeyTables().stream()
+                .mapToDouble(keys -> keys.getRecords().getFillRatio())
+                .max()
+                .orElse(0);
     }
 
     public long getAllocatedBytes() {

@@ -35,6 +35,7 @@ final class WindowTable implements AutoCloseable {
 
     private long sweptReadCutoff;
     private boolean isSweepBehind;
+    private @Nullable ExpiredTotals expiredTotals;
 
     /** {@code firstColumn} is the index of this window's first column among those of its store. */
     WindowTable(WindowSpec window, int firstColumn, long[] buffer, Prefetcher prefetcher) {
@@ -71,7 +72,36 @@ final class WindowTable implements AutoCloseable {
     }
 
     long getAllocatedBytes() {
-        return listSizes(SlidingTotals::getAllocatedBytes).sum();
+        return listSizes(SlidingTotals::getAllocatedBytes).sum()
+                + (expiredTotals == null ? 0 : expiredTotals.getAllocatedBytes());
+    }
+
+    long getWindowMillis() {
+        return windowMillis;
+    }
+
+    /** See {@link WindowStore#setKeepsExpiredEntries}. */
+    void setKeepsExpiredEntries(boolean keepsEntries) {
+        if (keepsEntries && expiredTotals == null) {
+            expiredTotals = new ExpiredTotals(windowMillis, codec);
+        } else if (!keepsEntries && expiredTotals != null) {
+            expiredTotals.close();
+            expiredTotals = null;
+        }
+        for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
+            SlidingTotals totals = totalsByDigit[digitIndex];
+            if (totals != null) {
+                totals.setExpiredTotals(expiredTotals, digitIndex);
+            }
+        }
+    }
+
+    /** Like {@link #readTotals}, for an {@code asOf} that is at most the {@link Lateness} before {@code logTime}. */
+    void readEarlierTotals(WindowKey key, long asOf, long logTime, long[] totals) {
+        long cutoff = getCutoff(logTime);
+        while (expireSlice(cutoff)) {}
+        sumTotals(key, RecordPool.NO_ID, cutoff, true, totals);
+        Objects.requireNonNull(expiredTotals).sumValues(key, getCutoff(asOf), totals, firstColumn);
     }
 
     /** Adds an event and, unless {@code totals} is null, adds the key's totals at {@code logTime} to that array. */
@@ -89,6 +119,8 @@ final class WindowTable implements AutoCloseable {
                 hasMoreDigits = codec.encodeEvent(codec.getRemainders(), 0);
                 addDigits(digitIndex, key, eventTime, cutoff);
             }
+        } else if (expiredTotals != null) {
+            expiredTotals.addEvent(key, eventTime, values, firstColumn, cutoff);
         }
         if (totals != null) {
             sumTotals(key, lowestId, cutoff, true, totals);
@@ -115,11 +147,12 @@ final class WindowTable implements AutoCloseable {
             }
         }
         isSweepBehind = isBehind;
-        return isBehind;
+        return (expiredTotals != null && expiredTotals.sweepSlice(cutoff)) || isBehind;
     }
 
     @Override
     public void close() {
+        setKeepsExpiredEntries(false);
         for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
             freeTotals(digitIndex);
         }
@@ -131,10 +164,11 @@ final class WindowTable implements AutoCloseable {
 
     private boolean expireSlice(long cutoff) {
         expiryCutoff = cutoff;
+        long freedTime = expiredTotals == null ? cutoff : cutoff - expiredTotals.getLatenessMillis();
         boolean isBehind = false;
         for (int digitIndex = 0; digitIndex < DIGIT_COUNT; digitIndex++) {
             SlidingTotals totals = totalsByDigit[digitIndex];
-            if (totals != null && totals.getLatestTime() <= cutoff) {
+            if (totals != null && totals.getLatestTime() <= freedTime) {
                 freeTotals(digitIndex);
             } else if (totals != null) {
                 isBehind |= totals.expireSlice(cutoff);
@@ -160,6 +194,7 @@ final class WindowTable implements AutoCloseable {
         SlidingTotals totals = totalsByDigit[digitIndex];
         if (totals == null) {
             totals = new SlidingTotals(codec, buffer, prefetcher);
+            totals.setExpiredTotals(expiredTotals, digitIndex);
             totalsByDigit[digitIndex] = totals;
         }
         return totals.addEvent(key, eventTime, cutoff);

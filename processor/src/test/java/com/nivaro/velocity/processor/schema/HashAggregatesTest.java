@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -43,10 +44,22 @@ class HashAggregatesTest {
         assertThatThrownBy(() -> applyVersion("device_c", "device_b")).hasMessageContaining("has returned hashes");
     }
 
+    @Test
+    @ExpectedToFail(message = "ids that replayed answers can have as hashes")
+    void listsANameWhoseRedefinitionToHashesWasRolledBack() {
+        applyVersion("session_a", "session_b");
+        applyVersion("device_a", "session_a");
+
+        assertThat(HashAggregates.listHashIds(
+                        schema, schema.getStreams().getFirst().getPrimaryKey()))
+                .as("ids that replayed answers can have as hashes")
+                .contains(1);
+    }
+
     /** Decodes the stored form, as a restarted node does. */
     private void applyVersion(String hashName, String clearName) {
         Schema next = schema.parseSuccessor(new SchemaSource(TEMPLATE.formatted(hashName, clearName), false), "test");
         new SchemaEffects(schema, next, Set.of(SchemaRisk.values()), List.of()).requireAllowed();
-        schema = schema.resolveSuccessor(next.getSource());
+        schema = schema.resolveSuccessor((next.isPending() ? next.completeSwitch() : next).getSource());
     }
 }

@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
@@ -95,6 +96,20 @@ class SegmentExpiryTest {
         fixture.writeRecords(new RecordExpiry(START + HOUR, 0, 0, List.of(shortened)), _ -> {});
         assertThat(findEvent(0, "first")).isNull();
         assertThat(findEvent(0, "second")).isNotNull();
+    }
+
+    @Test
+    @ExpectedToFail(message = "the expired event on disk")
+    void deletesAnExpiredEventBesideANewerOneOnceARetentionIsAdded() throws IOException {
+        fixture.writeRecords(RecordExpiry.NONE, records -> {
+            putEvent(records, 0, "expired", START - 2 * RETENTION);
+            putEvent(records, 0, "retained", START);
+        });
+
+        fixture.writeRecords(createExpiry(START), _ -> {});
+        fixture.runMaintenance();
+
+        assertThat(findEvent(0, "expired")).as("the expired event on disk").isNull();
     }
 
     @Test

@@ -1,0 +1,166 @@
+package com.nivaro.velocity.processor.aggregate;
+
+import com.nivaro.velocity.processor.definition.DecisionTarget;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.format.CommandType;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.window.Lateness;
+import com.nivaro.velocity.processor.window.TimeWindow;
+import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.Objects;
+
+/**
+ * Whether a partition has applied {@link CommandType#ACTIVATE_RULES}, and the state that follows from it. Until then its
+ * commands have the results of release 0.2.0 ({@code journal/late-events-and-sliding-limits.md}).
+ */
+public final class EvaluationRules {
+    private static final long NO_TIME = -1;
+
+    private final PartitionWindows windows;
+    private boolean isActive;
+    private long activationOffset;
+
+    /** By stream: the log time since which its primary key keeps expired entries, or {@link #NO_TIME}. */
+    private long[] startTimes = {};
+
+    EvaluationRules(PartitionWindows windows) {
+        this.windows = windows;
+    }
+
+    public static void writeActivation(ByteWriter entry) {
+        CommandType.ACTIVATE_RULES.writeCommand(new byte[0], 0, 0, entry);
+    }
+
+    public boolean isActive() {
+        return isActive;
+    }
+
+    /** Returns whether the command at {@code offset} was applied under the present rules. */
+    public boolean wasActiveAt(long offset) {
+        return isActive && offset > activationOffset;
+    }
+
+    /** {@code offset} and {@code logTime} are those of the previous entry. A repetition has no effect. */
+    public void activateRules(long offset, long logTime) {
+        if (!isActive) {
+            isActive = true;
+            activationOffset = offset;
+            followSchema(logTime);
+        }
+    }
+
+    /** Must follow each change of the schema. */
+    public void followSchema(long logTime) {
+        if (!isActive) {
+            return;
+        }
+        long[] previousTimes = startTimes;
+        startTimes = windows.getSchema().getStreams().stream()
+                .mapToLong(stream -> {
+                    long previousTime = stream.id() < previousTimes.length ? previousTimes[stream.id()] : NO_TIME;
+                    return !hasSlidingGuard(stream) ? NO_TIME : previousTime == NO_TIME ? logTime : previousTime;
+                })
+                .toArray();
+        configureStores();
+    }
+
+    /** Follows a step back of log time. The {@code TableClock}s then know which entries have been freed. */
+    void limitStartTimes(long logTime) {
+        for (int streamId = 0; streamId < startTimes.length; streamId++) {
+            startTimes[streamId] = Math.min(startTimes[streamId], logTime);
+        }
+    }
+
+    /**
+     * Loads an aggregate of the primary key for a guarded event that is before {@code logTime}, or returns false if the
+     * event cannot be checked. A sliding window is read at {@code eventTime}, so that it has the events of every window
+     * that contains the event. An event from before the aggregate could guard is checked at that moment.
+     */
+    public boolean tryLoadAggregate(DecisionBody request, int aggregateId, long eventTime, long logTime) {
+        int streamId = request.streamId();
+        KeyWindows primary = windows.getWindows(streamId, 0);
+        WindowStore store = primary.getColumns().getStore();
+        long asOf = logTime;
+        if (store.keepsExpiredEntries()
+                && primary.getResults().getWindow(aggregateId) instanceof TimeWindow.Sliding window) {
+            long exactTime = findExactTime(primary, aggregateId, eventTime);
+            long checkTime = Math.min(Math.max(exactTime, startTimes[streamId]), logTime);
+            long oldestTime = logTime - Lateness.computeMaxMillis(window.lengthMillis());
+            long freedTime = window.getCutoff(oldestTime);
+            if (exactTime == NO_TIME
+                    || (window.getCutoff(checkTime) < freedTime
+                            && windows.getStatistics(streamId).getEarliestTime() <= freedTime)) {
+                return false;
+            }
+            asOf = Math.max(checkTime, oldestTime);
+            store.beginEarlierReads(window.lengthMillis(), logTime);
+        }
+        primary.getResults()
+                .loadAggregate(aggregateId, request.array(), request.keyOffset(), request.keyLength(), asOf);
+        store.endEarlierReads();
+        return true;
+    }
+
+    /** Writes nothing before the activation, so that release 0.2.0 can read the checkpoint. */
+    public void writeCheckpoint(ByteWriter metadata) {
+        if (isActive) {
+            metadata.writeVarLong(activationOffset);
+            Arrays.stream(startTimes).forEach(metadata::writeSignedVarLong);
+        }
+    }
+
+    /** This section is the last of a checkpoint. */
+    public void restoreCheckpoint(ByteReader metadata) {
+        isActive = metadata.hasRemaining();
+        if (isActive) {
+            activationOffset = metadata.readVarLong();
+            startTimes = new long[windows.getSchema().getStreams().size()];
+            Arrays.setAll(startTimes, _ -> metadata.readSignedVarLong());
+            configureStores();
+        }
+    }
+
+    /**
+     * Returns the first time from {@code eventTime} on at which an added aggregate is complete, or {@link #NO_TIME} if it
+     * lacks events at {@code eventTime} because log time was set back.
+     */
+    private static long findExactTime(KeyWindows primary, int aggregateId, long eventTime) {
+        if (primary.listIncompleteAggregates(eventTime).isEmpty()) {
+            return eventTime;
+        }
+        KeyDefinition key = primary.getDefinition();
+        ColumnStore columns = primary.getColumns();
+        long time = eventTime;
+        for (Column column : Column.listColumns(
+                Objects.requireNonNull(key.findAggregate(key.aggregateNames().get(aggregateId))))) {
+            int index = columns.getColumns().indexOf(column);
+            if (eventTime < columns.getClock(index).getCompletionTime()) {
+                return NO_TIME;
+            }
+            Coverage coverage = columns.findCoverage(index);
+            time = coverage == null ? time : Math.max(time, coverage.estimateCompletionTime());
+        }
+        return time;
+    }
+
+    private void configureStores() {
+        for (int streamId = 0; streamId < startTimes.length; streamId++) {
+            windows.getWindows(streamId, 0)
+                    .getColumns()
+                    .getStore()
+                    .setKeepsExpiredEntries(startTimes[streamId] != NO_TIME);
+        }
+    }
+
+    private static boolean hasSlidingGuard(StreamDefinition stream) {
+        return stream.decisions().stream()
+                .filter(decision -> decision.target() == DecisionTarget.APPEND)
+                .flatMap(decision -> decision.listAggregateNames().stream())
+                .map(stream.getPrimaryKey()::findAggregate)
+                .anyMatch(aggregate -> aggregate != null && aggregate.window() instanceof TimeWindow.Sliding);
+    }
+}
