@@ -3,13 +3,17 @@ package com.nivaro.velocity.processor.change;
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.snakeyaml.engine.v2.api.DumpSettings;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.api.lowlevel.Present;
 import org.snakeyaml.engine.v2.api.lowlevel.Serialize;
+import org.snakeyaml.engine.v2.common.Anchor;
 import org.snakeyaml.engine.v2.nodes.MappingNode;
 import org.snakeyaml.engine.v2.nodes.Node;
 import org.snakeyaml.engine.v2.nodes.NodeTuple;
@@ -32,24 +36,20 @@ public final class RollbackText {
         // Rewriting the text could hide such a mistake.
         Schema.parse(earlierText, "the earlier version");
         Node root = parseYaml(earlierText);
-        Node latestRoot = parseYaml(latestText);
-        for (NodeTuple latestStream : listMembers(findValue(latestRoot, "streams"))) {
-            Node stream = findValue(findValue(root, "streams"), getName(latestStream));
-            if (stream == null) {
-                putMember(findValue(root, "streams"), latestStream);
-                continue;
-            }
-            for (String section : List.of("fields", "mutable_fields", "state")) {
-                mergeFields(stream, latestStream.getValueNode(), section);
-            }
-            for (NodeTuple decision : listMembers(findValue(latestStream.getValueNode(), "decisions"))) {
-                mergeFields(
-                        findValue(findValue(stream, "decisions"), getName(decision)),
-                        decision.getValueNode(),
-                        "parameters");
-            }
+        Node streams = Objects.requireNonNull(findValue(root, "streams"));
+        for (NodeTuple latestStream : listMembers(findValue(parseYaml(latestText), "streams"))) {
+            Node stream = findValue(streams, getName(latestStream));
+            Node latestValue = latestStream.getValueNode();
+            streams =
+                    withMember(streams, latestStream, stream == null ? latestValue : mergeStream(stream, latestValue));
         }
-        DumpSettings settings = DumpSettings.builder().setSplitLines(false).build();
+        root = withValue(root, "streams", streams);
+        // The two texts can use one anchor name for different nodes.
+        AtomicInteger anchorCount = new AtomicInteger();
+        DumpSettings settings = DumpSettings.builder()
+                .setSplitLines(false)
+                .setAnchorGenerator(_ -> new Anchor("id" + anchorCount.incrementAndGet()))
+                .build();
         return new Present(settings)
                 .emitToString(new Serialize(settings).serializeOne(root).iterator());
     }
@@ -63,29 +63,56 @@ public final class RollbackText {
         }
     }
 
-    /** Gives {@code parent} the fields that {@code latestParent} has in {@code section}, with its own defaults. */
-    private static void mergeFields(@Nullable Node parent, Node latestParent, String section) {
-        NodeTuple latestSection = findMember(latestParent, section);
-        if (latestSection != null) {
-            for (NodeTuple field : listMembers(latestSection.getValueNode())) {
-                NodeTuple earlierDefault = findMember(findValue(findValue(parent, section), getName(field)), "default");
-                if (earlierDefault != null) {
-                    putMember(field.getValueNode(), earlierDefault);
-                }
-            }
-            putMember(parent, latestSection);
+    private static Node mergeStream(Node earlierStream, Node latestStream) {
+        Node stream = earlierStream;
+        for (String section : List.of("fields", "mutable_fields", "state")) {
+            stream = mergeFields(stream, latestStream, section);
         }
+        for (NodeTuple latestDecision : listMembers(findValue(latestStream, "decisions"))) {
+            Node decisions = findValue(stream, "decisions");
+            Node decision = findValue(decisions, getName(latestDecision));
+            if (decisions != null && decision != null) {
+                Node merged = mergeFields(decision, latestDecision.getValueNode(), "parameters");
+                stream = withValue(stream, "decisions", withMember(decisions, latestDecision, merged));
+            }
+        }
+        return stream;
     }
 
-    private static void putMember(@Nullable Node parent, NodeTuple member) {
-        if (parent instanceof MappingNode mapping) {
-            int index = mapping.getValue().indexOf(findMember(mapping, getName(member)));
-            if (index < 0) {
-                mapping.getValue().add(member);
-            } else {
-                mapping.getValue().set(index, member);
+    /** Returns {@code parent} with the fields that {@code latestParent} has in {@code section}, and its own defaults. */
+    private static Node mergeFields(Node parent, Node latestParent, String section) {
+        NodeTuple latestSection = findMember(latestParent, section);
+        if (latestSection == null) {
+            return parent;
+        }
+        Node fields = latestSection.getValueNode();
+        for (NodeTuple field : listMembers(latestSection.getValueNode())) {
+            NodeTuple earlierDefault = findMember(findValue(findValue(parent, section), getName(field)), "default");
+            if (earlierDefault != null) {
+                fields = withMember(
+                        fields, field, withMember(field.getValueNode(), earlierDefault, earlierDefault.getValueNode()));
             }
         }
+        return withMember(parent, latestSection, fields);
+    }
+
+    private static Node withValue(Node parent, String existingName, Node value) {
+        return withMember(parent, Objects.requireNonNull(findMember(parent, existingName)), value);
+    }
+
+    /** Returns a copy of {@code parent} with {@code value} under the key of {@code member}. Aliases share nodes. */
+    private static Node withMember(Node parent, NodeTuple member, Node value) {
+        if (!(parent instanceof MappingNode mapping)) {
+            return parent;
+        }
+        List<NodeTuple> members = new ArrayList<>(mapping.getValue());
+        int index = members.indexOf(findMember(mapping, getName(member)));
+        if (index < 0) {
+            members.add(new NodeTuple(member.getKeyNode(), value));
+        } else {
+            members.set(index, new NodeTuple(members.get(index).getKeyNode(), value));
+        }
+        return new MappingNode(mapping.getTag(), members, mapping.getFlowStyle());
     }
 
     private static @Nullable Node findValue(@Nullable Node parent, String name) {

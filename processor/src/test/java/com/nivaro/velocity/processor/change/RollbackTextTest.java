@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.definition.FieldDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RollbackTextTest {
@@ -25,6 +26,43 @@ class RollbackTextTest {
                     target: key
                     require: [{condition: "aggregates.spend < state.limit", reason: old_rule}]
             """;
+
+    @Test
+    void restoresTheDefaultOfEachFieldThatSharesAnAnchor() {
+        String earlierText = """
+                streams:
+                  charges:
+                    fields: {card: string}
+                    primary_key: card
+                    state: {daily: {type: int, default: 10}, monthly: {type: int, default: 300}}
+                """;
+        String latestText = earlierText
+                .replace("card: string", "card: string, shop: {type: string, optional: true}")
+                .replace("{type: int, default: 10}", "&limit {type: int, default: 50}")
+                .replace("{type: int, default: 300}", "*limit");
+
+        assertThat(rollBack(earlierText, latestText).getFirst().stateFields())
+                .extracting(FieldDefinition::defaultNumber)
+                .containsExactly(10L, 300L);
+    }
+
+    @Test
+    void keepsTheFieldsOfEachStreamThatSharedAnAnchor() {
+        String earlierText = """
+                streams:
+                  charges: &stream {fields: {card: string}, primary_key: card}
+                  logins: *stream
+                """;
+        String latestText = """
+                streams:
+                  charges: {fields: {card: string, shop: {type: string, optional: true}}, primary_key: card}
+                  logins: {fields: {card: string}, primary_key: card}
+                """;
+
+        assertThat(rollBack(earlierText, latestText))
+                .extracting(stream -> stream.fields().size())
+                .containsExactly(2, 1);
+    }
 
     @Test
     void keepsTheEarlierTextIfItCanFollow() {
@@ -65,6 +103,14 @@ class RollbackTextTest {
 
         assertThatThrownBy(() -> RollbackText.createText(defective, EARLIER, parseLatest(EARLIER)))
                 .isInstanceOf(SchemaException.class);
+    }
+
+    private static List<StreamDefinition> rollBack(String earlierText, String latestText) {
+        Schema latest =
+                Schema.parse(earlierText, "1.yaml").parseSuccessor(new SchemaSource(latestText, false), "2.yaml");
+        return latest.parseSuccessor(
+                        new SchemaSource(RollbackText.createText(earlierText, latestText, latest), true), "rollback")
+                .getStreams();
     }
 
     private static Schema parseLatest(String text) {
