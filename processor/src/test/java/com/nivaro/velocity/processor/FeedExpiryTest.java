@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timeline;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -38,6 +39,45 @@ class FeedExpiryTest {
     @AfterEach
     void closeReplica() {
         replica.close();
+    }
+
+    /** No span covers the backdated events, so a client may time out and start again from its cursor. */
+    @Test
+    void resumesTheSearchThroughExpiredOutcomesAfterAClientTimeout() {
+        long firstOffset = addGuardedAppends(1, NOW);
+        addGuardedAppends(9000, NOW - 1);
+        long lastOffset = addGuardedAppends(1, NOW);
+        advanceLogTime(NOW + RETENTION_MILLIS - 1);
+        for (int skipCount = 1; skipCount < 8900; skipCount += 256) {
+            replica.executeRead(
+                    FrameType.READ_OUTCOME_FEED,
+                    new ByteWriter()
+                            .writeBytes(requests.encodeFeedRead(skipCount, 256))
+                            .writeBoolean(true)
+                            .toByteArray(),
+                    NOW + RETENTION_MILLIS - 1);
+        }
+
+        assertThat(readOffsets(0, NOW + RETENTION_MILLIS - 1)).containsExactly(firstOffset, lastOffset);
+        assertThat(requestCount).isLessThanOrEqualTo(3);
+    }
+
+    @Test
+    void dividesTheBytesOfAPageAmongThePartitions() {
+        byte[] key = Requests.encodeText("c");
+        try (TestReplica oneOfMany =
+                new TestReplica(SCHEMA, ClusterLayout.findPartition(key, 0, key.length, 4096), 4096, 1)) {
+            for (int index = 0; index < 256; index++) {
+                oneOfMany.executeWrite(
+                        FrameType.APPEND,
+                        requests.encodeGuardedAppend("e" + index, "c", NOW, Map.of(), "authorize", Map.of()),
+                        NOW);
+            }
+
+            ByteReader page = oneOfMany.executeRead(FrameType.READ_OUTCOME_FEED, requests.encodeFeedRead(0, 256), NOW);
+
+            assertThat(page.getRemaining()).isBetween(1024, 2200);
+        }
     }
 
     @Test

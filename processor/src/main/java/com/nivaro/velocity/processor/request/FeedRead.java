@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.format.FeedRecord;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.state.ApplyProgress;
+import com.nivaro.velocity.processor.state.ExpiredOutcomeRanges;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -22,7 +23,11 @@ final class FeedRead implements PreparedRead {
     /** A page ends with the outcome that takes it to this size. */
     private static final int MAX_PAGE_BYTES = 1024 * 1024;
 
+    /** A client holds one page of every partition at once, so the partitions share this size. */
+    private static final int MAX_TOTAL_PAGE_BYTES = 8 * 1024 * 1024;
+
     private final PartitionComponents components;
+    private final int partitionCount;
     private final int streamId;
     private final long skipCount;
     private final int limit;
@@ -31,8 +36,15 @@ final class FeedRead implements PreparedRead {
     /** The keys of {@link #limit} outcomes, then those of the spans that contain the first, by rising level. */
     private final byte[][] keys;
 
-    FeedRead(PartitionComponents components, int streamId, long skipCount, int limit, boolean isPlainClient) {
+    FeedRead(
+            PartitionComponents components,
+            int partitionCount,
+            int streamId,
+            long skipCount,
+            int limit,
+            boolean isPlainClient) {
         this.components = components;
+        this.partitionCount = partitionCount;
         this.streamId = streamId;
         this.skipCount = skipCount;
         this.limit = limit;
@@ -83,10 +95,14 @@ final class FeedRead implements PreparedRead {
         List<byte[]> page = new ArrayList<>();
         List<Long> expiredCounts = new ArrayList<>();
         int pageBytes = 0;
-        long expiredCount = countExpiredInSpan(stored);
+        int maxPageBytes = Math.min(MAX_PAGE_BYTES, MAX_TOTAL_PAGE_BYTES / partitionCount);
+        ExpiredOutcomeRanges expiredRanges = components.feed().getExpiredRanges(streamId);
+        long expiredCount = isPlainClient
+                ? 0
+                : Math.max(countExpiredInSpan(stored), expiredRanges.countExpired(skipCount, getExpiredTime()));
         // The loss may have been applied while the read waited.
         int endIndex = findForkRefusal() == null ? limit : 0;
-        for (long index = expiredCount; index < endIndex && isDecided(index) && pageBytes < MAX_PAGE_BYTES; index++) {
+        for (long index = expiredCount; index < endIndex && isDecided(index) && pageBytes < maxPageBytes; index++) {
             byte[] outcome = findOutcome(stored[(int) index]);
             if (outcome == null && !isPlainClient && canExpire()) {
                 expiredCount++;
@@ -100,6 +116,9 @@ final class FeedRead implements PreparedRead {
             page.add(outcome);
             pageBytes += outcome.length;
             expiredCounts.add(expiredCount);
+        }
+        if (page.isEmpty() && expiredCount > 0) {
+            expiredRanges.addRange(skipCount, skipCount + expiredCount, getExpiredTime());
         }
         answer.writeList(page, OutcomeRecord::writeOutcome);
         components.lineage().writeOutcomeCounts(streamId, answer);

@@ -122,7 +122,8 @@ public final class ReadRequests {
             throw RequestValidator.createInvalidInput("the number of outcomes to skip exceeds 63 bits");
         }
         boolean isPlainClient = !(body.hasRemaining() && body.readBoolean());
-        FeedRead read = new FeedRead(components, streamId, skipCount, (int) limit, isPlainClient);
+        FeedRead read = new FeedRead(
+                components, validator.getPartitionCount(), streamId, skipCount, (int) limit, isPlainClient);
         VelocityException refusal = read.findForkRefusal();
         if (refusal != null) {
             throw refusal;

@@ -49,6 +49,10 @@ public final class RequestValidator {
                 .toList();
     }
 
+    int getPartitionCount() {
+        return partitionCount;
+    }
+
     static VelocityException createInvalidInput(String message) {
         return new VelocityException(ErrorCode.INVALID_INPUT, message);
     }

@@ -20,6 +20,8 @@ public final class OutcomeFeed {
 
         /** The highest time of such an append. */
         long latestTime;
+
+        final ExpiredOutcomeRanges expiredRanges = new ExpiredOutcomeRanges();
     }
 
     OutcomeFeed(int streamCount, RecentRecords records) {
@@ -35,6 +37,10 @@ public final class OutcomeFeed {
 
     public long getCount(int streamId) {
         return feedByStream.get(streamId).count;
+    }
+
+    public ExpiredOutcomeRanges getExpiredRanges(int streamId) {
+        return feedByStream.get(streamId).expiredRanges;
     }
 
     /** Starts the record of the next outcome of a stream, and returns the writer of its value. */
