@@ -6,6 +6,7 @@ import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.raft.RaftReplica;
@@ -148,7 +149,7 @@ public final class Node implements AutoCloseable {
     }
 
     private void openResources() throws IOException {
-        long startNanos = System.nanoTime();
+        long startNanos = MonotonicClock.nanoTime();
         ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
         List.of(
                         RaftReplica.class,
@@ -267,7 +268,7 @@ public final class Node implements AutoCloseable {
                 config.nodeId(),
                 config.listenAddress(),
                 shards.size(),
-                TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                TimeUnit.NANOSECONDS.toMillis(MonotonicClock.nanoTime() - startNanos));
     }
 
     /** A replica that is still moving here does not count. */
@@ -314,9 +315,9 @@ public final class Node implements AutoCloseable {
     }
 
     private void handOverPartitions() {
-        long deadlineNanos = System.nanoTime() + HANDOVER_TIMEOUT.toNanos();
+        long deadlineNanos = MonotonicClock.nanoTime() + HANDOVER_TIMEOUT.toNanos();
         while (requestHandover(deadlineNanos)) {
-            if (System.nanoTime() >= deadlineNanos) {
+            if (MonotonicClock.nanoTime() >= deadlineNanos) {
                 LOGGER.warn("node {} stops while it still owns partitions or awaits forwarded writes", config.nodeId());
                 return;
             }
@@ -331,18 +332,18 @@ public final class Node implements AutoCloseable {
                 shards.stream().map(ShardThread::handOverPartitions).toList();
         return answers.stream()
                 .anyMatch(answer -> answer.completeOnTimeout(
-                                true, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                                true, deadlineNanos - MonotonicClock.nanoTime(), TimeUnit.NANOSECONDS)
                         .join());
     }
 
     /** While another zone is down, obtains the certificates with which the replicas resume after a reboot. */
     private void prepareReboot() {
-        long deadlineNanos = System.nanoTime() + CERTIFICATE_TIMEOUT.toNanos();
+        long deadlineNanos = MonotonicClock.nanoTime() + CERTIFICATE_TIMEOUT.toNanos();
         while (!rebootPreparations.stream().map(Supplier::get).toList().stream()
                 .allMatch(answer -> answer.completeOnTimeout(
-                                false, deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+                                false, deadlineNanos - MonotonicClock.nanoTime(), TimeUnit.NANOSECONDS)
                         .join())) {
-            if (System.nanoTime() >= deadlineNanos) {
+            if (MonotonicClock.nanoTime() >= deadlineNanos) {
                 LOGGER.warn("node {} has no certificate: after a reboot it needs both other zones", config.nodeId());
                 return;
             }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server;
 
 import com.nivaro.velocity.client.ClusterStatus;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.server.shard.ShardThread;
 import java.time.Duration;
 import java.util.List;
@@ -24,7 +25,7 @@ final class NodeReadiness {
 
     private final List<ShardThread> shards;
     private final BooleanSupplier hasReplicas;
-    private final long startNanos = System.nanoTime();
+    private final long startNanos = MonotonicClock.nanoTime();
     private volatile boolean hasCaughtUp;
     private volatile long contactExpiryNanos = startNanos;
 
@@ -38,7 +39,7 @@ final class NodeReadiness {
         if (!hasReplicas.getAsBoolean()) {
             statusRequest.apply(CONTACT_TIMEOUT).thenAccept(status -> {
                 if (status.partitions().stream().anyMatch(NodeReadiness::hasCurrentOwner)) {
-                    contactExpiryNanos = System.nanoTime() + CONTACT_VALIDITY_NANOS;
+                    contactExpiryNanos = MonotonicClock.nanoTime() + CONTACT_VALIDITY_NANOS;
                 }
             });
         }
@@ -46,7 +47,7 @@ final class NodeReadiness {
 
     boolean isReady() {
         if (!hasReplicas.getAsBoolean()) {
-            return contactExpiryNanos - System.nanoTime() > 0;
+            return contactExpiryNanos - MonotonicClock.nanoTime() > 0;
         }
         if (shards.stream().allMatch(ShardThread::isServing)) {
             hasCaughtUp = true;
@@ -54,7 +55,7 @@ final class NodeReadiness {
         }
         boolean hasCurrentReplica = shards.stream().anyMatch(ShardThread::hasCurrentReplica);
         if (hasCurrentReplica
-                && System.nanoTime() - startNanos > START_GRACE_NANOS
+                && MonotonicClock.nanoTime() - startNanos > START_GRACE_NANOS
                 && shards.stream().noneMatch(ShardThread::isCatchingUp)) {
             hasCaughtUp = true;
         }

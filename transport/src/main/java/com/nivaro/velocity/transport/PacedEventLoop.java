@@ -2,6 +2,7 @@ package com.nivaro.velocity.transport;
 
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.Ticker;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -26,23 +27,44 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
     private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
 
     private final long nanosPerWrite;
+    private final LongSupplier clock;
+    private final Ticker ticker;
     private final LongSupplier iteration;
     private final IoHandlerContext waitContext = new WaitContext();
     private int writeCount;
-    private long resumeNanos = System.nanoTime();
+    private long resumeNanos;
     private long wakeUpNanos;
 
     /** The instant from which the writes so far are within the rate limit. */
-    private long nextWriteNanos = resumeNanos;
+    private long nextWriteNanos;
 
-    private long deferralEndNanos = resumeNanos;
+    private long deferralEndNanos;
     private boolean hasDeferredWrites;
 
-    /** {@code iteration} returns its next deadline on the scale of {@link System#nanoTime}, or the largest long. */
     public PacedEventLoop(ThreadFactory threadFactory, int maxWritesPerSecond, LongSupplier iteration) {
+        this(threadFactory, maxWritesPerSecond, System::nanoTime, iteration);
+    }
+
+    /**
+     * {@code clock} is a monotonic clock in nanoseconds, which also times the scheduled tasks. {@code iteration} returns
+     * its next deadline on that scale, or the largest long.
+     */
+    public PacedEventLoop(
+            ThreadFactory threadFactory, int maxWritesPerSecond, LongSupplier clock, LongSupplier iteration) {
         super(null, threadFactory, NettyTransport.createHandlerFactory());
+        this.clock = clock;
         this.iteration = iteration;
         nanosPerWrite = TimeUnit.SECONDS.toNanos(1) / maxWritesPerSecond;
+        resumeNanos = clock.getAsLong();
+        nextWriteNanos = resumeNanos;
+        deferralEndNanos = resumeNanos;
+        ticker = new ClockTicker(clock, resumeNanos);
+    }
+
+    @Override
+    public Ticker ticker() {
+        // The superclass's constructor calls this too, for a statistic.
+        return ticker == null ? super.ticker() : ticker;
     }
 
     /** Counts socket writes of the current iteration. */
@@ -55,7 +77,7 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
      * limit. In that case another iteration follows when they no longer do, at most 3 ms after the previous call.
      */
     public void writeDeferrable(IntSupplier writer) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = clock.getAsLong();
         hasDeferredWrites = Math.min(nextWriteNanos, deferralEndNanos) - nowNanos >= MIN_PAUSE_NANOS;
         if (!hasDeferredWrites) {
             nextWriteNanos = resumeNanos;
@@ -67,13 +89,7 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
     @Override
     protected int runIo() {
         wakeUpNanos = iteration.getAsLong();
-        long nowNanos = System.nanoTime();
-        if (nowNanos < resumeNanos) {
-            // The monotonic clock has stepped back, and the pause would last until it has made up for that.
-            resumeNanos = nowNanos;
-            nextWriteNanos = nowNanos;
-            deferralEndNanos = nowNanos;
-        }
+        long nowNanos = clock.getAsLong();
         // Time spent working or waiting for input counts, so neither a saturated loop nor an idle one pauses.
         nextWriteNanos = Math.max(nextWriteNanos, resumeNanos) + writeCount * nanosPerWrite;
         writeCount = 0;
@@ -85,7 +101,7 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
         if (pauseNanos >= MIN_PAUSE_NANOS && wakeUpNanos > nowNanos) {
             // Unlike a wait for sockets, this sleep is not interrupted by each packet and each queued task.
             LockSupport.parkNanos(pauseNanos);
-            nowNanos = System.nanoTime();
+            nowNanos = clock.getAsLong();
         }
         resumeNanos = nowNanos;
         if (nextScheduledTaskDeadlineNanos() >= 0 || wakeUpNanos == Long.MAX_VALUE) {
@@ -94,16 +110,28 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
         return ioHandler().run(waitContext);
     }
 
+    private record ClockTicker(LongSupplier clock, long initialNanoTime) implements Ticker {
+        @Override
+        public long nanoTime() {
+            return clock.getAsLong() - initialNanoTime;
+        }
+
+        @Override
+        public void sleep(long delay, TimeUnit unit) throws InterruptedException {
+            unit.sleep(delay);
+        }
+    }
+
     /** The deadline is the timeout of the wait itself, so no timer task is scheduled or cancelled. */
     private final class WaitContext implements IoHandlerContext {
         @Override
         public boolean canBlock() {
-            return !hasTasks() && wakeUpNanos > System.nanoTime();
+            return !hasTasks() && wakeUpNanos > clock.getAsLong();
         }
 
         @Override
-        public long delayNanos(long nowNanos) {
-            return Math.max(0, wakeUpNanos - nowNanos);
+        public long delayNanos(long systemNanos) {
+            return Math.max(0, wakeUpNanos - clock.getAsLong());
         }
 
         @Override

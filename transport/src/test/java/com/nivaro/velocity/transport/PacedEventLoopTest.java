@@ -4,13 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class PacedEventLoopTest {
     private static final int FLUSH_COUNT = 20;
 
-    private final PacedEventLoop loop = new PacedEventLoop(Thread::new, 1, this::runIteration);
+    private final PacedEventLoop loop = new PacedEventLoop(Thread::new, 1, System::nanoTime, this::runIteration);
     private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
     private int flushCount;
 
@@ -21,6 +23,23 @@ class PacedEventLoopTest {
             loop.execute(() -> {});
             assertThat(completion).succeedsWithin(Duration.ofSeconds(30));
         } finally {
+            loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    @Test
+    void timesScheduledTasksByItsOwnClock() {
+        AtomicLong offsetNanos = new AtomicLong(TimeUnit.DAYS.toNanos(1));
+        PacedEventLoop offsetLoop =
+                new PacedEventLoop(Thread::new, 1, () -> System.nanoTime() + offsetNanos.get(), () -> Long.MAX_VALUE);
+        try {
+            Future<?> distantTask = offsetLoop.schedule(() -> {}, 1, TimeUnit.HOURS);
+            offsetNanos.addAndGet(TimeUnit.HOURS.toNanos(1));
+            assertThat((Future<?>) offsetLoop.schedule(() -> {}, 20, TimeUnit.MILLISECONDS))
+                    .succeedsWithin(Duration.ofSeconds(30));
+            assertThat(distantTask).isDone();
+        } finally {
+            offsetLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
             loop.shutdownGracefully(0, 0, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }

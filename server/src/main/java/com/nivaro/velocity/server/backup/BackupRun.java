@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -198,7 +199,7 @@ public final class BackupRun {
     private long runStep(BackupTicket ticket, BackupStep step, List<Integer> nodeIds)
             throws IOException, InterruptedException {
         Duration timeout = stepTimeout;
-        long deadlineNanos = System.nanoTime() + timeout.toNanos();
+        long deadlineNanos = MonotonicClock.nanoTime() + timeout.toNanos();
         // One call for each node, so that a failure can be attributed to it.
         Map<Integer, CompletableFuture<Long>> answerByNodeId = new TreeMap<>();
         for (int nodeId : Set.copyOf(nodeIds)) {
@@ -211,7 +212,7 @@ public final class BackupRun {
         for (Map.Entry<Integer, CompletableFuture<Long>> answer : answerByNodeId.entrySet()) {
             int nodeId = answer.getKey();
             try {
-                totalBytes += answer.getValue().get(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+                totalBytes += answer.getValue().get(deadlineNanos - MonotonicClock.nanoTime(), TimeUnit.NANOSECONDS);
             } catch (ExecutionException | TimeoutException failure) {
                 sources.recordFailure(nodeId, failure);
                 if (failure instanceof ExecutionException) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.backup;
 import com.nivaro.velocity.engine.host.BackupStorage;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.BackupTicket;
@@ -47,7 +48,7 @@ public final class BackupServer implements AutoCloseable {
     /** The files of one attempt at a backup. */
     private static final class RetainedFiles {
         final Map<Integer, BackupSnapshot> snapshotByPartition = new HashMap<>();
-        long lastUseNanos = System.nanoTime();
+        long lastUseNanos = MonotonicClock.nanoTime();
     }
 
     private interface StorageTask {
@@ -204,7 +205,7 @@ public final class BackupServer implements AutoCloseable {
     private synchronized void recordUse(BackupTicket ticket) {
         RetainedFiles files = filesByTicket.get(ticket);
         if (files != null) {
-            files.lastUseNanos = System.nanoTime();
+            files.lastUseNanos = MonotonicClock.nanoTime();
         }
     }
 
@@ -212,7 +213,7 @@ public final class BackupServer implements AutoCloseable {
         List<BackupSnapshot> expired = new ArrayList<>();
         for (Iterator<RetainedFiles> iterator = filesByTicket.values().iterator(); iterator.hasNext(); ) {
             RetainedFiles files = iterator.next();
-            if (System.nanoTime() - files.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
+            if (MonotonicClock.nanoTime() - files.lastUseNanos > IDLE_TIMEOUT.toNanos()) {
                 expired.addAll(files.snapshotByPartition.values());
                 iterator.remove();
             }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.transport.TlsHandlers;
@@ -67,7 +68,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private volatile boolean executing;
 
     /** When the connection was accepted, or its last response was produced. */
-    private volatile long idleSinceNanos = System.nanoTime();
+    private volatile long idleSinceNanos = MonotonicClock.nanoTime();
 
     private boolean responding;
     private boolean receivingBody;
@@ -225,7 +226,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void sendResponse(ChannelHandlerContext context, HttpRequest head, Object result) {
         request = null;
         body = new ByteWriter(0);
-        idleSinceNanos = System.nanoTime();
+        idleSinceNanos = MonotonicClock.nanoTime();
         executing = false;
         responding = true;
         keepAlive &= !api.isStopping();

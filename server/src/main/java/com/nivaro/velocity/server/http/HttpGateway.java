@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import com.nivaro.velocity.server.network.DescriptorBudget;
 import com.nivaro.velocity.server.security.NodeSecurity;
@@ -119,7 +120,7 @@ public final class HttpGateway implements AutoCloseable {
         EventLoopGroup group =
                 NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
         Readiness readiness =
-                new Readiness(() -> isServing.getAsBoolean() && client.isClusterKnown(), System::nanoTime);
+                new Readiness(() -> isServing.getAsBoolean() && client.isClusterKnown(), MonotonicClock::nanoTime);
         HttpMetrics httpMetrics = new HttpMetrics(metrics);
         OpenConnections connections = new OpenConnections(limits.maxConnectionCount(), httpMetrics);
         ChannelFuture bindFuture = new ServerBootstrap()

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.server.metrics.DurationHistogram;
 import com.nivaro.velocity.server.metrics.MetricsRegistry;
 import io.prometheus.metrics.core.datapoints.CounterDataPoint;
@@ -33,7 +34,7 @@ final class HttpMetrics {
     }
 
     void timeCall(Route route, long startNanos, CompletableFuture<?> call) {
-        call.whenComplete((_, _) -> latencies.apply(route).addSample(System.nanoTime() - startNanos));
+        call.whenComplete((_, _) -> latencies.apply(route).addSample(MonotonicClock.nanoTime() - startNanos));
     }
 
     void countResponse(Object result) {

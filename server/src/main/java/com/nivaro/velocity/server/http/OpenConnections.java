@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -28,7 +29,7 @@ final class OpenConnections extends ChannelInboundHandlerAdapter {
     private final ChannelGroup channels = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
     private final int maxConnectionCount;
     private final HttpMetrics metrics;
-    private long nextLogNanos = System.nanoTime();
+    private long nextLogNanos = MonotonicClock.nanoTime();
 
     OpenConnections(int maxConnectionCount, HttpMetrics metrics) {
         this.maxConnectionCount = maxConnectionCount;
@@ -61,7 +62,7 @@ final class OpenConnections extends ChannelInboundHandlerAdapter {
     }
 
     private void evictConnections(int connectionCount) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         channels.stream()
                 .map(channel -> Map.entry(channel, HttpConnection.getIdleNanos(channel, nowNanos)))
                 .filter(idle -> idle.getValue() > 0)

@@ -7,6 +7,7 @@ import com.nivaro.velocity.engine.host.Operation;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.LastBackup;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
@@ -74,7 +75,7 @@ public final class NodeMetrics {
 
     /** To be called once per second. */
     public void updateHistory() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         recentTraffic.forEach(traffic -> traffic.addSample(nowNanos));
         diskForecast.addSample(nowNanos, readCounters().applyAsLong("free_disk_bytes"));
     }

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.network;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -49,7 +50,7 @@ public final class Acceptor implements AutoCloseable {
     /** The connections that have not sent HELLO, oldest first. Confined to {@link #loop}. */
     private final SequencedSet<Channel> handshakingChannels = new LinkedHashSet<>();
 
-    private long nextRefusalLogNanos = System.nanoTime();
+    private long nextRefusalLogNanos = MonotonicClock.nanoTime();
 
     public Acceptor(NetworkContext context, ConnectionRouter router) {
         this.context = context;
@@ -160,7 +161,7 @@ public final class Acceptor implements AutoCloseable {
         }
 
         private void logRefusal(String message) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = MonotonicClock.nanoTime();
             if (nowNanos >= nextRefusalLogNanos) {
                 nextRefusalLogNanos = nowNanos + REFUSAL_LOG_INTERVAL_NANOS;
                 LOGGER.warn("refused a connection from {}: {}", channel.remoteAddress(), message);

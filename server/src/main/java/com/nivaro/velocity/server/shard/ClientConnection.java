@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.shard;
 import com.nivaro.velocity.engine.Shard;
 import com.nivaro.velocity.engine.host.ClientSession;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameBuffer;
@@ -92,7 +93,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         paused = !channel.isWritable();
-        pauseStartNanos = System.nanoTime();
+        pauseStartNanos = MonotonicClock.nanoTime();
         scheduleInput();
     }
 
@@ -101,7 +102,7 @@ final class ClientConnection extends FrameHandler implements ClientSession {
         if (isPreempted || ++sliceFrameCount % FRAMES_PER_TIME_CHECK != 0) {
             return !isPreempted;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         if (sliceFrameCount == FRAMES_PER_TIME_CHECK) {
             sliceStartNanos = nowNanos;
         } else if (nowNanos - sliceStartNanos > InputScheduler.TIME_SLICE_NANOS) {

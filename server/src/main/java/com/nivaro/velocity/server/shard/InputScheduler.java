@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.shard;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.ScheduledExecutorService;
@@ -32,9 +33,9 @@ final class InputScheduler {
     }
 
     private void runPass(ScheduledExecutorService loop) {
-        long startNanos = System.nanoTime();
+        long startNanos = MonotonicClock.nanoTime();
         for (int remainingCount = continuations.size();
-                remainingCount > 0 && System.nanoTime() - startNanos < PASS_NANOS;
+                remainingCount > 0 && MonotonicClock.nanoTime() - startNanos < PASS_NANOS;
                 remainingCount--) {
             continuations.remove().run();
         }

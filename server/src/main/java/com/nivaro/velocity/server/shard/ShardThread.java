@@ -11,6 +11,7 @@ import com.nivaro.velocity.engine.host.ShardObserver;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.ShardStatus;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -89,11 +90,11 @@ public final class ShardThread implements ShardHost {
     private List<ShardThread> allShards = List.of();
     private @Nullable Shard shard;
     private long reportedSequence;
-    private long nextHousekeepingNanos = System.nanoTime();
+    private long nextHousekeepingNanos = MonotonicClock.nanoTime();
     private long nextCheckpointRequestNanos = nextHousekeepingNanos;
     private long iterationCount;
     private boolean isNodeCatchingUp;
-    private volatile long currentUntilNanos = System.nanoTime();
+    private volatile long currentUntilNanos = MonotonicClock.nanoTime();
     private volatile boolean isShardCatchingUp;
     private volatile List<ReplicaReport> replicaReports = List.of();
     private volatile long servingUntilNanos = nextHousekeepingNanos;
@@ -114,6 +115,7 @@ public final class ShardThread implements ShardHost {
         loop = new PacedEventLoop(
                 new DefaultThreadFactory("shard-" + shardIndex),
                 MAX_WRITES_PER_SECOND,
+                MonotonicClock::nanoTime,
                 () -> FatalErrors.computeOrHalt(iteration));
         // The empty task only wakes the loop, which reads the durable sequence in every iteration.
         log = wal.openShard(this::executeTask, () -> offerTask(() -> {}));
@@ -191,11 +193,11 @@ public final class ShardThread implements ShardHost {
     }
 
     public boolean isServing() {
-        return servingUntilNanos - System.nanoTime() > 0;
+        return servingUntilNanos - MonotonicClock.nanoTime() > 0;
     }
 
     public boolean hasCurrentReplica() {
-        return currentUntilNanos - System.nanoTime() > 0;
+        return currentUntilNanos - MonotonicClock.nanoTime() > 0;
     }
 
     public boolean isCatchingUp() {
@@ -242,7 +244,7 @@ public final class ShardThread implements ShardHost {
 
     @Override
     public long getMonotonicNanos() {
-        return System.nanoTime();
+        return MonotonicClock.nanoTime();
     }
 
     @Override
@@ -372,7 +374,7 @@ public final class ShardThread implements ShardHost {
             reportedSequence = durableSequence;
             shard.onLogDurable(durableSequence);
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         if (nowNanos >= nextHousekeepingNanos) {
             runHousekeeping(shard, nowNanos);
         }
@@ -387,7 +389,7 @@ public final class ShardThread implements ShardHost {
                 allShards.get(index).mailbox.sendFrames(shardBuffers[index]);
             }
         }
-        return stallMeter.recordIteration(System.nanoTime(), THREADS.getCurrentThreadCpuTime(), deadlineNanos);
+        return stallMeter.recordIteration(MonotonicClock.nanoTime(), THREADS.getCurrentThreadCpuTime(), deadlineNanos);
     }
 
     /** Needs no deadline of its own, because the shard wakes at least this often to exchange clock samples. */

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -46,7 +47,7 @@ final class UnroutedRequests {
         PendingRequest request = new PendingRequest(
                 connection,
                 requestId,
-                System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
+                MonotonicClock.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis),
                 frame.getRemaining() + REQUEST_OVERHEAD_BYTES);
         pendingBytes += request.byteCount;
         try {
@@ -96,7 +97,7 @@ final class UnroutedRequests {
                     request.id,
                     writer -> writer.writeBytes(
                             answer.body().getArray(), 0, answer.body().getSize()));
-        } else if (System.nanoTime() - request.deadlineNanos >= 0) {
+        } else if (MonotonicClock.nanoTime() - request.deadlineNanos >= 0) {
             sendRefusal(request, new VelocityException(ErrorCode.OUTCOME_UNKNOWN, "the node has an older schema"));
         } else {
             request.connection

@@ -6,6 +6,7 @@ import com.nivaro.velocity.engine.host.RestoredCheckpoint;
 import com.nivaro.velocity.processor.format.RecordScan;
 import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.ReplicaFlag;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.raft.log.LogStorage;
 import com.nivaro.velocity.raft.log.RecoveryPoint;
 import com.nivaro.velocity.server.backup.BackupServer;
@@ -61,7 +62,7 @@ public final class ReplicaStorage implements PartitionStorage {
     private final Map<Work, String> failuresByWork = new ConcurrentSkipListMap<>();
     private final AtomicBoolean isMaintaining = new AtomicBoolean();
     private final AtomicBoolean lacksDictionaries = new AtomicBoolean(true);
-    private volatile long nextMaintenanceNanos = System.nanoTime();
+    private volatile long nextMaintenanceNanos = MonotonicClock.nanoTime();
 
     public ReplicaStorage(
             StoredPartition stored,
@@ -200,7 +201,7 @@ public final class ReplicaStorage implements PartitionStorage {
     }
 
     private void startMaintenance() {
-        if (System.nanoTime() - nextMaintenanceNanos >= 0 && isMaintaining.compareAndSet(false, true)) {
+        if (MonotonicClock.nanoTime() - nextMaintenanceNanos >= 0 && isMaintaining.compareAndSet(false, true)) {
             submitMaintenance();
         }
     }
@@ -216,10 +217,10 @@ public final class ReplicaStorage implements PartitionStorage {
 
     /** A failed step changes nothing. Its retries take a bounded share of the time, since each can fill the disk. */
     private void runMaintenance() {
-        long startNanos = System.nanoTime();
+        long startNanos = MonotonicClock.nanoTime();
         Boolean hasRun = tryCompute(Work.MAINTENANCE, this::tryRunMaintenanceStep);
         if (hasRun == null) {
-            nextMaintenanceNanos = startNanos + MAINTENANCE_RETRY_FACTOR * (System.nanoTime() - startNanos);
+            nextMaintenanceNanos = startNanos + MAINTENANCE_RETRY_FACTOR * (MonotonicClock.nanoTime() - startNanos);
         }
         if (hasRun != null && hasRun) {
             submitMaintenance();

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -28,7 +29,7 @@ final class CheckpointReceiver {
 
     private final Path directory;
     private final Lock lock = new ReentrantLock();
-    private long lastAttemptNanos = System.nanoTime();
+    private long lastAttemptNanos = MonotonicClock.nanoTime();
 
     interface Verifier {
         /** Verifies the files that were copied. */
@@ -87,7 +88,7 @@ final class CheckpointReceiver {
             stream.reportResult(false);
             throw new IOException("the sender's checkpoint is damaged: " + cause.getMessage(), cause);
         } finally {
-            lastAttemptNanos = System.nanoTime();
+            lastAttemptNanos = MonotonicClock.nanoTime();
             lock.unlock();
         }
     }
@@ -95,7 +96,7 @@ final class CheckpointReceiver {
     void deleteExpiredFiles() throws IOException {
         if (lock.tryLock()) {
             try {
-                if (System.nanoTime() - lastAttemptNanos > RETENTION.toNanos()) {
+                if (MonotonicClock.nanoTime() - lastAttemptNanos > RETENTION.toNanos()) {
                     Directories.deleteRecursively(directory);
                 }
             } finally {

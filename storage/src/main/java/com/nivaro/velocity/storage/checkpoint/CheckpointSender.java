@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -67,7 +68,7 @@ final class CheckpointSender {
             }
             isIntact = stream.receiveBoolean();
         } catch (IOException failure) {
-            deleteSnapshot(pin.getAndSet(new Pin(snapshot, System.nanoTime())));
+            deleteSnapshot(pin.getAndSet(new Pin(snapshot, MonotonicClock.nanoTime())));
             throw failure;
         }
         deleter.deleteDirectory(snapshot.directory());
@@ -77,7 +78,7 @@ final class CheckpointSender {
     void deleteExpiredSnapshot() throws IOException {
         Pin current = pin.get();
         if (current != null
-                && System.nanoTime() - current.startNanos > PIN_DURATION.toNanos()
+                && MonotonicClock.nanoTime() - current.startNanos > PIN_DURATION.toNanos()
                 && pin.compareAndSet(current, null)) {
             deleteSnapshot(current);
         }

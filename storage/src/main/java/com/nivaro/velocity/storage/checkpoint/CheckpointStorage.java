@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.checkpoint;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.file.IoErrorKind;
@@ -33,7 +34,7 @@ public final class CheckpointStorage implements AutoCloseable {
     private final Path directory;
     private final int partitionCount;
     private final DeferredFileDeleter fileDeleter;
-    private final IoScheduler scheduler = new IoScheduler(System::nanoTime);
+    private final IoScheduler scheduler = new IoScheduler(MonotonicClock::nanoTime);
     private final Pacer filterPacer;
     private final StoreContext context;
     private final Map<Integer, PartitionStore> stores = new ConcurrentHashMap<>();

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.file;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
@@ -11,7 +12,7 @@ public class Pacer {
     public static final int STEP_BYTES = 1 << 20;
 
     private final DoubleSupplier bytesPerSecond;
-    private long nextNanos = System.nanoTime();
+    private long nextNanos = MonotonicClock.nanoTime();
     private long acquiredBytes;
 
     public Pacer(long bytesPerSecond) {
@@ -51,7 +52,7 @@ public class Pacer {
 
     private synchronized long reserveBytes(long byteCount) {
         acquiredBytes += byteCount;
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         long delayNanos = Math.max(0, nextNanos - nowNanos);
         nextNanos = nowNanos + delayNanos + (long) (byteCount * 1e9 / bytesPerSecond.getAsDouble());
         return delayNanos;

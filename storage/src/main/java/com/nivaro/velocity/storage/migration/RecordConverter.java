@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.migration;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
@@ -34,7 +35,7 @@ public final class RecordConverter {
     private final Path source;
     private final Path target;
     private final ByteWriter batch = new ByteWriter();
-    private final long startNanos = System.nanoTime();
+    private final long startNanos = MonotonicClock.nanoTime();
     private long lastReportNanos = startNanos;
     private long readCount;
     private long writtenCount;
@@ -67,7 +68,7 @@ public final class RecordConverter {
                     "partition {}: converted {} records in {} ms",
                     manifest.partition(),
                     writtenCount,
-                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+                    TimeUnit.NANOSECONDS.toMillis(MonotonicClock.nanoTime() - startNanos));
             return store.getState();
         }
     }
@@ -143,8 +144,8 @@ public final class RecordConverter {
 
     private void reportProgress(String step, long recordCount) {
         if (recordCount % PROGRESS_CHECK_RECORD_COUNT == 0
-                && System.nanoTime() - lastReportNanos >= PROGRESS_INTERVAL_NANOS) {
-            lastReportNanos = System.nanoTime();
+                && MonotonicClock.nanoTime() - lastReportNanos >= PROGRESS_INTERVAL_NANOS) {
+            lastReportNanos = MonotonicClock.nanoTime();
             LOGGER.info(
                     "partition {}: {} {} of about {} records", manifest.partition(), step, recordCount, estimatedCount);
         }

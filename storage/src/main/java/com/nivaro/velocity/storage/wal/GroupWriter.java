@@ -1,5 +1,6 @@
 package com.nivaro.velocity.storage.wal;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.storage.file.DirectFiles;
 import com.nivaro.velocity.storage.wal.SegmentManager.ReadySegment;
 import java.io.IOException;
@@ -59,9 +60,9 @@ final class GroupWriter implements AutoCloseable {
         }
         int groupBytes = encodeGroup(records);
         int endOffset = Math.addExact(segmentOffset, groupBytes);
-        long startNanos = System.nanoTime();
+        long startNanos = MonotonicClock.nanoTime();
         DirectFiles.writeFully(channel, buffer, segmentOffset);
-        long durationNanos = System.nanoTime() - startNanos;
+        long durationNanos = MonotonicClock.nanoTime() - startNanos;
         syncNanos.addAndGet(durationNanos);
         syncListener.accept(durationNanos);
         syncCount.incrementAndGet();

@@ -13,11 +13,6 @@ public record ClockError(Duration step, double rate) {
                 Double.parseDouble(text.substring(separatorIndex + 1)));
     }
 
-    /** Returns whether the clock shows less elapsed time than has passed. */
-    public boolean losesTime() {
-        return step.isNegative() || rate < 1;
-    }
-
     @Override
     public String toString() {
         return step + " " + rate;

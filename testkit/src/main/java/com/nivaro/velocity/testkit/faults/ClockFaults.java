@@ -54,9 +54,9 @@ final class ClockFaults {
         return runWithChanges(target, ClockError.NONE, changes);
     }
 
-    /** The two clocks never lose time together, since a node then cannot measure {@code staleness_ms}. */
+    /** The two clocks never run slow together, since {@code staleness_ms} is then too low until a peer is heard. */
     private static Change chooseClocks(FaultTarget target, ClockError error) {
-        int choice = target.random().nextInt(error.losesTime() ? 2 : 4);
+        int choice = target.random().nextInt(error.rate() < 1 ? 2 : 4);
         return new Change(choice == 0 ? ClockError.NONE : error, choice == 1 ? ClockError.NONE : error);
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.network.link;
 
 import com.nivaro.velocity.client.admin.SecurityProblems;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -60,7 +61,7 @@ final class PeerLink {
     private String lastRejection = "";
 
     /** When to connect again, or to abandon a handshake. */
-    private long deadlineNanos = System.nanoTime();
+    private long deadlineNanos = MonotonicClock.nanoTime();
 
     PeerLink(int nodeId, int shardIndex, NetworkContext context, EventLoop loop, Runnable disconnectionListener) {
         this.nodeId = nodeId;
@@ -131,7 +132,7 @@ final class PeerLink {
     }
 
     private void completeAttempt(ChannelFuture attempt, long startNanos) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         if (!attempt.isSuccess()) {
             // A quick failure is a refusal: the host is reachable, and its node may start at any moment.
             if (channel == null && nowNanos - startNanos < ATTEMPT_INTERVAL_NANOS) {
@@ -174,7 +175,7 @@ final class PeerLink {
             reportTlsFailure(rejection);
         }
         channel = null;
-        deadlineNanos = System.nanoTime() + (rejection == null ? RETRY_DELAY_NANOS : REJECTION_DELAY_NANOS);
+        deadlineNanos = MonotonicClock.nanoTime() + (rejection == null ? RETRY_DELAY_NANOS : REJECTION_DELAY_NANOS);
     }
 
     private void reportTlsFailure(String description) {
@@ -192,7 +193,7 @@ final class PeerLink {
 
     private void sendHello(Channel connected) {
         connected.pipeline().addLast(new AnswerHandler(connected));
-        deadlineNanos = System.nanoTime() + HANDSHAKE_TIMEOUT_NANOS;
+        deadlineNanos = MonotonicClock.nanoTime() + HANDSHAKE_TIMEOUT_NANOS;
         Sockets.sendBuffer(
                 connected,
                 context.hello()
@@ -242,7 +243,7 @@ final class PeerLink {
                 return;
             }
             PeerLink.this.channel = null;
-            deadlineNanos = System.nanoTime() + retryDelayNanos;
+            deadlineNanos = MonotonicClock.nanoTime() + retryDelayNanos;
             if (accepted) {
                 accepted = false;
                 FatalErrors.runOrHalt(disconnectionListener);

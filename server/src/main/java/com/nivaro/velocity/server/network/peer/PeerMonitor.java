@@ -3,6 +3,7 @@ package com.nivaro.velocity.server.network.peer;
 import com.nivaro.velocity.client.admin.NodeConditions;
 import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.protocol.ClusterLayout;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import io.netty.channel.Channel;
@@ -29,11 +30,11 @@ public final class PeerMonitor {
     private final Map<Integer, FailureDetector> detectorsByNodeId = new ConcurrentHashMap<>();
     private final PeerProcesses processes = new PeerProcesses(this::isReachable);
     private final PeerRefusals refusals = new PeerRefusals();
-    private long lastCheckNanos = System.nanoTime();
+    private long lastCheckNanos = MonotonicClock.nanoTime();
 
     /** Passes each newly suspected node to {@code suspicionListener}. Called every {@link #CHECK_INTERVAL}. */
     public void checkPeers(IntConsumer suspicionListener) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         long elapsedNanos = Math.min(nowNanos - lastCheckNanos, MAX_STEP_NANOS);
         lastCheckNanos = nowNanos;
         detectorsByNodeId.forEach((nodeId, detector) -> {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.network.peer;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -32,7 +33,7 @@ public final class PeerProcesses {
     private static final class AdmittedProcess {
         final long id;
         final long displacedId;
-        final long admissionNanos = System.nanoTime();
+        final long admissionNanos = MonotonicClock.nanoTime();
         final Set<Channel> channels = ConcurrentHashMap.newKeySet();
         boolean isAtNodeAddress;
 
@@ -75,7 +76,8 @@ public final class PeerProcesses {
 
     /** The connections of a process stay open if its host has crashed, so a silent process gives way. */
     private void requireDisplaceable(int nodeId, AdmittedProcess admitted, long processId, boolean isAtNodeAddress) {
-        boolean isLive = isReachable.test(nodeId) || System.nanoTime() - admitted.admissionNanos < GRACE_PERIOD_NANOS;
+        boolean isLive =
+                isReachable.test(nodeId) || MonotonicClock.nanoTime() - admitted.admissionNanos < GRACE_PERIOD_NANOS;
         boolean isRefused =
                 isAtNodeAddress ? isLive && admitted.isAtNodeAddress : isLive || processId == admitted.displacedId;
         if (isRefused) {

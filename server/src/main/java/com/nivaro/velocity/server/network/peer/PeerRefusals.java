@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.network.peer;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -21,7 +22,7 @@ public final class PeerRefusals {
     private final Map<String, Refusal> latestByCounterName = new ConcurrentHashMap<>();
 
     public void recordRefusal(String counterName, int nodeId) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         latestByCounterName.compute(
                 counterName,
                 (_, previous) -> new Refusal(
@@ -32,7 +33,8 @@ public final class PeerRefusals {
 
     void addCounters(Map<String, Long> counters) {
         latestByCounterName.forEach((name, refusal) -> {
-            if (refusal.isCurrent(System.nanoTime()) && refusal.lastNanos - refusal.firstNanos >= MIN_DURATION_NANOS) {
+            if (refusal.isCurrent(MonotonicClock.nanoTime())
+                    && refusal.lastNanos - refusal.firstNanos >= MIN_DURATION_NANOS) {
                 counters.put(name, (long) refusal.nodeId);
             }
         });
