@@ -13,6 +13,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** A healthy cluster can lose any one zone. No replica in these tests reports a problem of its own. */
 class HealthTest extends FakeClusterFixture {
+    private String ownerProblem = "";
+
     @Test
     void isHealthyOnlyIfEveryReplicaIsCurrentAndEveryNodeIsReady() {
         assertThat(listProblems(0, 0)).isEmpty();
@@ -54,6 +56,19 @@ class HealthTest extends FakeClusterFixture {
     }
 
     @Test
+    void reportsRefusedDecisionsWithoutForbiddingAStop() {
+        ClusterStatus status = getStatus(0, Map.of(1, Map.of("refusing_partition_count", 2L)));
+        assertThat(status.problems()).singleElement().asString().startsWith("2 partition(s) refuse decisions");
+        assertThat(findObstacles(status, 1)).isEmpty();
+    }
+
+    @Test
+    void reportsALaggingReplicaDuringAMove() {
+        ownerProblem = ShardStatus.MOVE_PROGRESS_PREFIX + "4";
+        assertThat(listProblems(-1, 0)).anyMatch(problem -> problem.contains("not current"));
+    }
+
+    @Test
     void failsWithoutTheRoleToReadTheStatus() {
         cluster.handler = request -> request.refuse(ErrorCode.FORBIDDEN);
         assertFailure(client.getStatusAsync(), ErrorCode.FORBIDDEN);
@@ -82,7 +97,7 @@ class HealthTest extends FakeClusterFixture {
                                         1,
                                         0,
                                         request.nodeId() == 3 ? stalenessMillis : 0,
-                                        ""))
+                                        request.nodeId() == 1 ? ownerProblem : ""))
                                 .toList(),
                         request.shardIndex() == 0
                                 ? countersByNodeId.getOrDefault(request.nodeId(), Map.of())

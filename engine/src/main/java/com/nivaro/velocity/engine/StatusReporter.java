@@ -33,6 +33,11 @@ final class StatusReporter {
             counters.merge("key_count", replica.getState().getKeyCount(), Long::sum);
             counters.merge("outbox_bytes", replica.getState().getOutboxBytes(), Long::sum);
             counters.merge("uncheckpointed_bytes", replica.getState().getUncheckpointedBytes(), Long::sum);
+            long timeMillis =
+                    Math.max(replica.getState().getLogTime(), context.clock().getTimeMillis());
+            if (replica.getRaft().isOwner() && replica.getState().refusesAnyDecision(timeMillis)) {
+                counters.merge("refusing_partition_count", 1L, Long::sum);
+            }
         }
         addClockCounter(counters);
         context.host().addCounters(counters);

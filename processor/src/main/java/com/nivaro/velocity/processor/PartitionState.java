@@ -11,6 +11,7 @@ import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.StateDigest;
 import com.nivaro.velocity.processor.record.RecordGeneration;
+import com.nivaro.velocity.processor.request.DecisionAvailability;
 import com.nivaro.velocity.processor.request.DeltaEstimator;
 import com.nivaro.velocity.processor.request.EmptyWrite;
 import com.nivaro.velocity.processor.request.PreparedRead;
@@ -170,6 +171,16 @@ public final class PartitionState implements AutoCloseable {
         return new SchemaProgressRead(
                         components.windows(), components.progress().getHorizon())
                 .getReadiness(getLogTime());
+    }
+
+    /** Returns whether a decision is refused at {@code timeMillis}, because it reads an incomplete aggregate. */
+    public boolean refusesAnyDecision(long timeMillis) {
+        return new DecisionAvailability(components.windows()).refusesAnyDecision(timeMillis);
+    }
+
+    /** Returns the start of the lost interval of the last restore, or 0 if there was none. */
+    public long getLostSinceMillis() {
+        return components.restoreGuard().getLostSinceMillis();
     }
 
     /** Returns the epoch of the last applied command. */

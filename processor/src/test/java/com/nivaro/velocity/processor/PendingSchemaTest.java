@@ -95,7 +95,9 @@ class PendingSchemaTest {
 
         replica.applySchema(pending.completeSwitch(), TIME);
         assertRefusedAsIncomplete("check", FIRST);
+        assertThat(replica.getState().refusesAnyDecision(TIME)).isTrue();
         replica.completeBackfill(TIME);
+        assertThat(replica.getState().refusesAnyDecision(TIME)).isFalse();
 
         assertThat(appendEvent(6, TIME)).containsExactly(13L);
     }

@@ -198,6 +198,17 @@ class OwnershipTest {
     }
 
     @Test
+    void stopsMovingOwnershipIfTheStallMovesWithIt() {
+        TestGroup group = TestGroup.startGroup();
+        for (int step = 0; step < 1_200; step++) {
+            group.nodes.forEach(
+                    node -> node.stallPercent = group.getReplica(node.id).isOwner() ? 60 : 0);
+            group.runForMillis(100);
+        }
+        assertThat(group.highestOwnedEpoch).as("epochs in 2 minutes").isLessThan(20);
+    }
+
+    @Test
     void addsTheHostsOffsetToTheDelayOfAReturn() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.failbackOffsetNanos = 1_000_000_000);

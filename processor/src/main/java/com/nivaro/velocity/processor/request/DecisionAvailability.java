@@ -14,7 +14,7 @@ import java.util.List;
  * Refuses a decision that has been dropped or reads an incomplete aggregate. The refusal is no outcome, so the request
  * can be sent again later. The check follows deduplication, so a stored outcome always replays.
  */
-record DecisionAvailability(PartitionWindows windows) {
+public record DecisionAvailability(PartitionWindows windows) {
     /** Writes the refusal as a command and returns true, unless the decision can run at {@code timeMillis} and later. */
     boolean tryWriteRefusal(StreamDefinition stream, int decisionId, long timeMillis, ByteWriter entry) {
         DecisionDefinition decision = stream.decisions().get(decisionId);
@@ -39,15 +39,7 @@ record DecisionAvailability(PartitionWindows windows) {
                     entry);
             return true;
         }
-        List<SchemaProgress.IncompleteAggregate> incomplete =
-                windows.getWindows(stream.id(), 0).listIncompleteAggregates(timeMillis);
-        if (incomplete.isEmpty()) {
-            return false;
-        }
-        List<String> readNames = incomplete.stream()
-                .map(SchemaProgress.IncompleteAggregate::name)
-                .filter(decision.listAggregateNames()::contains)
-                .toList();
+        List<String> readNames = listIncompleteInputs(stream, decision, timeMillis);
         if (!readNames.isEmpty()) {
             CommandType.writeRefusal(
                     ErrorCode.AGGREGATE_INCOMPLETE,
@@ -56,5 +48,25 @@ record DecisionAvailability(PartitionWindows windows) {
                     entry);
         }
         return !readNames.isEmpty();
+    }
+
+    /** Returns whether some decision that serves is refused at {@code timeMillis}, because it reads an incomplete aggregate. */
+    public boolean refusesAnyDecision(long timeMillis) {
+        return windows.getSchema().getStreams().stream()
+                .anyMatch(stream -> stream.decisions().stream()
+                        .anyMatch(decision -> !decision.isDropped()
+                                && !listIncompleteInputs(stream, decision, timeMillis)
+                                        .isEmpty()));
+    }
+
+    private List<String> listIncompleteInputs(StreamDefinition stream, DecisionDefinition decision, long timeMillis) {
+        List<SchemaProgress.IncompleteAggregate> incomplete =
+                windows.getWindows(stream.id(), 0).listIncompleteAggregates(timeMillis);
+        return incomplete.isEmpty()
+                ? List.of()
+                : incomplete.stream()
+                        .map(SchemaProgress.IncompleteAggregate::name)
+                        .filter(decision.listAggregateNames()::contains)
+                        .toList();
     }
 }

@@ -31,7 +31,14 @@ public final class OwnershipPenalty {
     /** The links of a returning node recover at different times, which must not make one of its peers look better. */
     private static final long REPORT_RETENTION_NANOS = 1_500_000_000;
 
+    /** A stall that the owner's work causes ends with the handover, and would return with the ownership. */
+    private static final long FIRST_STALL_HOLD_NANOS = 10_000_000_000L;
+
+    private static final long MAX_STALL_HOLD_NANOS = 16 * FIRST_STALL_HOLD_NANOS;
+
     private final ReplicaContext context;
+    private long stallHoldNanos;
+    private long stallHoldEndNanos;
     private int currentValue;
     private int reportedValue;
     private boolean isNodeCatchingUp;
@@ -66,6 +73,15 @@ public final class OwnershipPenalty {
         return reportedValue | (isNodeCatchingUp ? CATCHING_UP : 0);
     }
 
+    /** An owner that stalls goes on reporting that as a follower, for longer if it has soon returned. */
+    public void recordHandover() {
+        if ((currentValue & STALLING) != 0 && context.activeNanos >= stallHoldEndNanos) {
+            boolean hasRecurred = context.activeNanos - stallHoldEndNanos < 2 * stallHoldNanos;
+            stallHoldNanos = hasRecurred ? Math.min(4 * stallHoldNanos, MAX_STALL_HOLD_NANOS) : FIRST_STALL_HOLD_NANOS;
+            stallHoldEndNanos = context.activeNanos + stallHoldNanos;
+        }
+    }
+
     public void updateValues() {
         if (context.activeNanos < nextUpdateNanos) {
             return;
@@ -82,7 +98,8 @@ public final class OwnershipPenalty {
         }
         int stallPercent = context.host.getStallPercent();
         currentValue |= stallPercent > MAX_OWNER_STALL_PERCENT ? STALLING : 0;
-        int candidateValue = currentValue | (stallPercent > MAX_CANDIDATE_STALL_PERCENT ? STALLING : 0);
+        boolean mayStall = stallPercent > MAX_CANDIDATE_STALL_PERCENT || context.activeNanos < stallHoldEndNanos;
+        int candidateValue = currentValue | (mayStall ? STALLING : 0);
         if (candidateValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
             reportedValue = candidateValue;
             reportExpiryNanos = context.activeNanos + REPORT_RETENTION_NANOS;

@@ -62,6 +62,9 @@ public final class Handover {
             target = selectTarget(followers, isConfigurationCommitted);
             abortNanos = activeNanos + timeoutNanos;
             nextSignalNanos = activeNanos;
+            if (target != null) {
+                context.penalty.recordHandover();
+            }
         }
     }
 

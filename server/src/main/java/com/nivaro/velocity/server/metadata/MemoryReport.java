@@ -12,6 +12,10 @@ public record MemoryReport(long usedBytes, long budgetBytes) {
         return new MemoryReport(DiskReport.readSize(reader), DiskReport.readSize(reader));
     }
 
+    boolean isOverBudget() {
+        return usedBytes > budgetBytes;
+    }
+
     void write(ByteWriter writer) {
         writer.writeVarLong(usedBytes).writeVarLong(budgetBytes);
     }

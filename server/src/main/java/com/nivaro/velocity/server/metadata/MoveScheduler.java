@@ -101,6 +101,8 @@ final class MoveScheduler {
         }
         if (observations.isDead(targetId)
                 || space.isOverfull(targetId)
+                || (observations.getMemoryReport(targetId).isOverBudget()
+                        && !observations.isDead(getSourceId(partition, zoneIndex)))
                 || layout.getNodeState(targetId) == NodeState.DRAINING) {
             if (plan.stream().noneMatch(move -> isReplicaMove(move, partition, zoneIndex))) {
                 int shardSlot = layout.getShardSlot(partition, targetId);

@@ -4,8 +4,10 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.NodeAddress;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 
 /**
  * The free disk space and memory that each node will have once its replicas are complete. Space that a move frees counts only after
@@ -18,6 +20,7 @@ final class NodeSpace {
     private final Map<Integer, Long> incomingBytesByNode = new HashMap<>();
     private final Map<Integer, Long> memoryBytesByPartition = new HashMap<>();
     private final Map<Integer, Long> incomingMemoryBytesByNode = new HashMap<>();
+    private final Map<Integer, Set<Integer>> partitionsByNode = new HashMap<>();
     private final long maxPartitionBytes;
 
     NodeSpace(ClusterLayout layout, Observations observations) {
@@ -34,11 +37,13 @@ final class NodeSpace {
     }
 
     void addReplica(int partition, int nodeId) {
+        getPartitions(nodeId).add(partition);
         incomingBytesByNode.merge(nodeId, countMissingBytes(partition, nodeId), Long::sum);
         incomingMemoryBytesByNode.merge(nodeId, countMissingMemoryBytes(partition, nodeId), Long::sum);
     }
 
     void removeReplica(int partition, int nodeId) {
+        getPartitions(nodeId).remove(partition);
         incomingBytesByNode.merge(nodeId, -countMissingBytes(partition, nodeId), Long::sum);
         incomingMemoryBytesByNode.merge(nodeId, -countMissingMemoryBytes(partition, nodeId), Long::sum);
     }
@@ -47,7 +52,19 @@ final class NodeSpace {
     boolean hasSpace(int partition, int sourceId, int targetId) {
         boolean isRepair = observations.isDead(sourceId);
         return countMissingBytes(partition, targetId) <= getSpareBytes(targetId, isRepair)
-                && (isRepair || countMissingMemoryBytes(partition, targetId) <= getSpareMemoryBytes(targetId));
+                && (isRepair || hasMemory(partition, targetId));
+    }
+
+    /** A partition far above the mean passes the estimate, so a move that has exceeded the budget is not repeated. */
+    private boolean hasMemory(int partition, int targetId) {
+        Set<Integer> partitions = new HashSet<>(getPartitions(targetId));
+        partitions.add(partition);
+        return countMissingMemoryBytes(partition, targetId) <= getSpareMemoryBytes(targetId)
+                && !observations.hasExceededBudget(targetId, partitions);
+    }
+
+    private Set<Integer> getPartitions(int nodeId) {
+        return partitionsByNode.computeIfAbsent(nodeId, _ -> new HashSet<>());
     }
 
     String describeSpace(int nodeId) {

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,12 +18,19 @@ final class Observations {
     private static final long DEATH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final double LOAD_AVERAGING_SECONDS = 10;
 
+    /** Windows shrink, so an overrun says nothing about the same partitions after this time. */
+    private static final long OVERRUN_VALIDITY_NANOS = TimeUnit.MINUTES.toNanos(10);
+
     private record ReplicaLoad(long appliedBytes, double bytesPerSecond) {}
 
     private record NodeSample(long receivedNanos, NodeReport report, Map<Integer, ReplicaLoad> loads) {}
 
     private final Map<Integer, NodeSample> samples = new HashMap<>();
     private final Map<Integer, Long> completedTargetVersions = new HashMap<>();
+
+    /** By node: the report with which it last began to exceed its memory budget. */
+    private final Map<Integer, NodeSample> overruns = new HashMap<>();
+
     private final Map<Integer, NodeAddress> ownAddresses = new HashMap<>();
     private final List<NodeAddress> configuredNodes;
     private final long startNanos;
@@ -43,6 +51,7 @@ final class Observations {
         Observations copy = new Observations(startNanos, configuredNodes);
         copy.nowNanos = nowNanos;
         copy.samples.putAll(samples);
+        copy.overruns.putAll(overruns);
         copy.ownAddresses.putAll(ownAddresses);
         copy.completedTargetVersions.putAll(completedTargetVersions);
         return copy;
@@ -61,7 +70,21 @@ final class Observations {
                     replica.partition(),
                     new ReplicaLoad(replica.appliedBytes(), previous == null ? 0 : computeRate(previous, replica)));
         }
-        samples.put(nodeId, new NodeSample(nowNanos, report, loads));
+        NodeSample sample = new NodeSample(nowNanos, report, loads);
+        if (report.memory().isOverBudget() && !getMemoryReport(nodeId).isOverBudget()) {
+            overruns.put(nodeId, sample);
+        }
+        samples.put(nodeId, sample);
+    }
+
+    /** Returns whether the node has recently exceeded its present budget with some of {@code partitions} alone. */
+    boolean hasExceededBudget(int nodeId, Set<Integer> partitions) {
+        NodeSample overrun = overruns.get(nodeId);
+        return overrun != null
+                && nowNanos - overrun.receivedNanos() < OVERRUN_VALIDITY_NANOS
+                && getMemoryReport(nodeId).budgetBytes()
+                        <= overrun.report().memory().budgetBytes()
+                && partitions.containsAll(overrun.loads().keySet());
     }
 
     /** Records the address that a node's own configuration gives it; null if it has not reported one. */

@@ -48,6 +48,8 @@ class PlacementTest {
     private long nowNanos;
     private long memoryBudgetBytes = 1L << 40;
     /** A live node to which no move completes. */
+    private int oversizedPartition = -1;
+
     private int stalledNodeId;
 
     @Test
@@ -167,6 +169,28 @@ class PlacementTest {
     }
 
     @Test
+    void takesBackAMoveThatExceedsTheTargetsMemoryAndRepeatsItOnlyWithALargerBudget() {
+        memoryBudgetBytes = 100 * PARTITION_BYTES;
+        startMovesToNode4();
+        oversizedPartition = state.layout().getPartitions(4, 0, 1).getFirst();
+        int startCount = 0;
+        for (int round = 0; round < 80; round++) {
+            boolean wasOnTarget = state.layout().hasReplica(oversizedPartition, 4);
+            stalledNodeId = wasOnTarget ? 4 : 0;
+            runRounds(1);
+            startCount += !wasOnTarget && state.layout().hasReplica(oversizedPartition, 4) ? 1 : 0;
+        }
+        assertThat(state.layout().getPartitions(4, 0, 1)).hasSize(23).doesNotContain(oversizedPartition);
+        assertThat(startCount).isLessThanOrEqualTo(2);
+        assertThat(MoveScheduler.findBlockedMoves(state, observations).getCounters())
+                .containsEntry(MoveProblems.FULL_NODE_ID, 4L);
+
+        memoryBudgetBytes = 300 * PARTITION_BYTES;
+        runRounds(10);
+        assertThat(state.layout().getPartitions(4, 0, 1)).hasSize(24);
+    }
+
+    @Test
     void cancelsRunningAndPlannedMovesAndTheDrain() {
         startMovesToNode4();
         stalledNodeId = 4;
@@ -279,7 +303,11 @@ class PlacementTest {
     }
 
     private MemoryReport measureMemory(int nodeId) {
-        return new MemoryReport(measureDisk(nodeId).bytesByPartition().size() * PARTITION_BYTES, memoryBudgetBytes);
+        boolean holdsOversized =
+                nodeId == 4 && oversizedPartition >= 0 && state.layout().hasReplica(oversizedPartition, 4);
+        return new MemoryReport(
+                (measureDisk(nodeId).bytesByPartition().size() + (holdsOversized ? 101 : 0)) * PARTITION_BYTES,
+                memoryBudgetBytes);
     }
 
     /** A replica takes its space when its move is complete. */
