@@ -316,7 +316,7 @@ public final class VelocityClient implements AutoCloseable {
                 .sum();
     }
 
-    /** Returns the newest schema once nodes of two zones have answered, so that no announcement is still in transit. */
+    /** Returns the schema once a majority of the metadata group has confirmed that it is current. */
     public CompletableFuture<SchemaDescriptor> refreshSchemaAsync(Duration timeout) {
         return calls.startCall("refresh_schema", timeout, SchemaCalls::refreshSchema);
     }

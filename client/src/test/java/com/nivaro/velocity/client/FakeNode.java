@@ -1,5 +1,6 @@
 package com.nivaro.velocity.client;
 
+import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
@@ -10,6 +11,7 @@ import com.nivaro.velocity.protocol.codec.LittleEndian;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.protocol.frame.Welcome;
+import com.nivaro.velocity.protocol.hashing.StreamHashing;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
@@ -30,6 +32,9 @@ final class FakeNode {
 
     /** Whether the node declines to forward writes, as a follower that lags does. */
     volatile boolean redirectsWrites;
+
+    /** Whether a PING to the metadata group goes to the cluster's handler, instead of being answered. */
+    volatile boolean scriptsConfirmations;
 
     private final FakeCluster cluster;
     private final int nodeId;
@@ -83,6 +88,14 @@ final class FakeNode {
                 socket,
                 FrameType.LAYOUT_CHANGED,
                 writer -> cluster.layout.write(writer.writeVarLong(cluster.layout.getVersion()))));
+    }
+
+    void announceSchema(SchemaDescriptor newSchema) {
+        schema = newSchema;
+        sockets.forEach(socket -> sendFrame(socket, FrameType.SCHEMA_CHANGED, writer -> {
+            newSchema.write(writer.writeVarLong(newSchema.getWireVersion()));
+            StreamHashing.writeAll(writer, List.of());
+        }));
     }
 
     void announceOwner(PartitionOwner owner) {
@@ -139,7 +152,8 @@ final class FakeNode {
                             frame.readVarInt(),
                             frame.readVarLong(),
                             frame.readBytes(frame.getRemaining()));
-                    if (type == FrameType.PING) {
+                    if (type == FrameType.PING
+                            && !(scriptsConfirmations && request.partition() == ClusterLayout.METADATA_PARTITION)) {
                         request.answer(writer -> {});
                     } else if (redirectsWrites && type.isForwardable()) {
                         request.refuse(ErrorCode.NOT_OWNER);

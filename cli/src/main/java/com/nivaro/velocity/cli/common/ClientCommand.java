@@ -45,6 +45,10 @@ public abstract class ClientCommand implements Callable<Integer> {
 
     protected abstract Output sendRequests(VelocityClient client);
 
+    protected final Duration getTimeout() {
+        return timeout;
+    }
+
     @Override
     public final Integer call() {
         try (VelocityClient client = cluster.connectClient(timeout)) {

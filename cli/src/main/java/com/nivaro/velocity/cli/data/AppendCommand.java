@@ -53,7 +53,13 @@ public final class AppendCommand extends ClientCommand {
     @Override
     protected Output sendRequests(VelocityClient client) {
         ValueFormat format = values.createFormat();
-        FieldArguments arguments = new FieldArguments(EventFormat.getStream(client.getSchema(), stream), format);
+        FieldArguments arguments = new FieldArguments(
+                new ConfirmedSchema(client, getTimeout())
+                        .getStream(
+                                stream,
+                                candidate ->
+                                        FieldArguments.hasEveryName(candidate, fieldValues, decision, parameterValues)),
+                format);
         Event event = Event.withId(format.parseKey("--id", id));
         if (time != null) {
             event = event.withTime(format.times().parseEventTime(time));

@@ -112,7 +112,7 @@ final class ConnectKafkaCommand implements Callable<Integer> {
 
     private void runConnector() throws IOException, InterruptedException {
         try (VelocityClient client = cluster.connectClient(timeout)) {
-            EventFormat format = ingest.createFormat(client);
+            EventFormat format = ingest.createFormat(new ConfirmedSchema(client, timeout).readSchema());
             String stream = format.getStreamName();
             KafkaConnector connector = new KafkaConnector(
                     createOptions(stream),

@@ -3,7 +3,6 @@ package com.nivaro.velocity.cli.data;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.server.http.ResultJson;
 import java.util.ArrayList;
@@ -46,7 +45,13 @@ public final class DecideCommand extends ClientCommand {
     @Override
     protected Output sendRequests(VelocityClient client) {
         ValueFormat format = values.createFormat();
-        FieldArguments arguments = new FieldArguments(EventFormat.getStream(client.getSchema(), stream), format);
+        FieldArguments arguments = new FieldArguments(
+                new ConfirmedSchema(client, getTimeout())
+                        .getStream(
+                                stream,
+                                candidate ->
+                                        FieldArguments.hasEveryName(candidate, List.of(), decision, parameterValues)),
+                format);
         DecisionRequest request = DecisionRequest.of(
                 decision, format.parseKey("--idempotency-key", idempotencyKey), format.parseKey("--key", key));
         if (eventId != null) {

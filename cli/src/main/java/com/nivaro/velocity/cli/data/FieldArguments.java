@@ -28,6 +28,21 @@ record FieldArguments(SchemaDescriptor.Stream stream, ValueFormat format) {
         return valuesByName;
     }
 
+    /** Returns whether {@code stream} declares the decision, unless it is null, and each name in the arguments. */
+    static boolean hasEveryName(
+            SchemaDescriptor.Stream stream, List<String> fields, @Nullable String decision, List<String> parameters) {
+        return hasFields(stream.fields(), fields)
+                && (decision == null
+                        || stream.decisions().stream()
+                                .anyMatch(candidate -> candidate.name().equals(decision)
+                                        && hasFields(candidate.parameters(), parameters)));
+    }
+
+    private static boolean hasFields(List<Field> fields, List<String> arguments) {
+        return arguments.stream()
+                .allMatch(argument -> fields.stream().anyMatch(field -> argument.startsWith(field.name() + "=")));
+    }
+
     Map<String, Object> parseFields(List<String> arguments) {
         return parseValues(
                 splitArguments("FIELD=VALUE", arguments),

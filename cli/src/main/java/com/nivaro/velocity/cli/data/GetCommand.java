@@ -3,14 +3,15 @@ package com.nivaro.velocity.cli.data;
 import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
-import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.server.http.ResultJson;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -59,9 +60,13 @@ public final class GetCommand extends ClientCommand {
     @Override
     protected Output sendRequests(VelocityClient client) {
         ValueFormat format = values.createFormat();
-        boolean isComposite = EventFormat.getStream(client.getSchema(), stream).keys().stream()
-                .anyMatch(candidate ->
-                        candidate.name().equals(keyName) && candidate.fieldIds().size() > 1);
+        Predicate<SchemaDescriptor.Key> isNamed = candidate -> candidate.name().equals(keyName);
+        List<SchemaDescriptor.Key> keys = new ConfirmedSchema(client, getTimeout())
+                .getStream(stream, candidate -> candidate.keys().stream().anyMatch(isNamed))
+                .keys();
+        boolean isComposite = keys.stream()
+                .filter(isNamed)
+                .anyMatch(candidate -> candidate.fieldIds().size() > 1);
         String key =
                 isComposite ? format.parseCompositeKey("KEY_VALUE", keyValue) : format.parseKey("KEY_VALUE", keyValue);
         ReadOptions options =
@@ -85,9 +90,7 @@ public final class GetCommand extends ClientCommand {
         if (eventId == null) {
             return new Output(ResultJson.toJson(client.read(stream, keyName, key, options)));
         }
-        if (client.getSchema().streams().stream()
-                .anyMatch(candidate -> candidate.name().equals(stream)
-                        && !candidate.keys().getFirst().name().equals(keyName))) {
+        if (!isNamed.test(keys.getFirst())) {
             throw new IllegalArgumentException(
                     "--event-id needs the primary key of %s, which is not '%s'".formatted(stream, keyName));
         }

@@ -4,10 +4,13 @@ import com.nivaro.velocity.cli.common.ClientCommand;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.IngestCounts;
+import com.nivaro.velocity.ingest.RetryPolicy;
 import com.nivaro.velocity.ingest.file.FileImporter;
 import com.nivaro.velocity.ingest.file.ImportOptions;
 import com.nivaro.velocity.protocol.VelocityException;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
@@ -18,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.commons.io.input.BoundedInputStream;
+import org.apache.commons.io.input.ProxyInputStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
@@ -32,6 +36,7 @@ import tools.jackson.databind.node.ObjectNode;
 public final class ImportCommand extends ClientCommand {
     private static final int MAX_JSON_REJECTION_COUNT = 1_000;
     private static final int PREVIEW_ROW_COUNT = 10;
+    private static final int READ_BUFFER_BYTES = 1 << 20;
 
     @Mixin
     private IngestOptions ingest = new IngestOptions();
@@ -69,13 +74,16 @@ public final class ImportCommand extends ClientCommand {
 
     @Override
     protected Output sendRequests(VelocityClient client) {
-        EventFormat format = ingest.createFormat(client);
+        ConfirmedSchema schema = new ConfirmedSchema(client, getTimeout());
+        RetryPolicy retries = new RetryPolicy(System.err::println);
+        EventFormat format = ingest.createFormat(schema.waitForSchema(retries));
         boolean isStandardInput = file.toString().equals("-");
         if (Files.isDirectory(file)) {
             throw new IllegalArgumentException(file + " is a directory");
         }
         try (BoundedInputStream input = BoundedInputStream.builder()
-                .setInputStream(isStandardInput ? System.in : Files.newInputStream(file))
+                .setInputStream(confirmSchemaAfterReads(
+                        isStandardInput ? System.in : Files.newInputStream(file), () -> schema.waitForSchema(retries)))
                 .get()) {
             Reporter reporter = new Reporter(input, isStandardInput ? 0 : Files.size(file));
             ImportOptions options = new ImportOptions(
@@ -97,6 +105,18 @@ public final class ImportCommand extends ClientCommand {
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }
+    }
+
+    /** A row that was written after a field was added thus keeps that field, also if this client was cut off. */
+    private static InputStream confirmSchemaAfterReads(InputStream input, Runnable confirmSchema) {
+        return new BufferedInputStream(
+                new ProxyInputStream(input) {
+                    @Override
+                    protected void afterRead(int byteCount) {
+                        confirmSchema.run();
+                    }
+                },
+                READ_BUFFER_BYTES);
     }
 
     /** Prints progress and every rejection on standard error. */

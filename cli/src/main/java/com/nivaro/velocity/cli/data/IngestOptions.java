@@ -1,8 +1,8 @@
 package com.nivaro.velocity.cli.data;
 
-import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.IntegerFormat;
+import com.nivaro.velocity.protocol.SchemaDescriptor;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -30,11 +30,8 @@ final class IngestOptions {
     @Option(names = "--decision", paramLabel = "NAME", description = "Guard every event with this decision.")
     private @Nullable String decision;
 
-    EventFormat createFormat(VelocityClient client) {
+    EventFormat createFormat(SchemaDescriptor schema) {
         return new EventFormat(
-                client.getSchema(),
-                stream,
-                values.createFormat(new IntegerFormat(decimalsByName, decimalSeparator)),
-                decision);
+                schema, stream, values.createFormat(new IntegerFormat(decimalsByName, decimalSeparator)), decision);
     }
 }

@@ -13,6 +13,7 @@ import com.nivaro.velocity.server.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -108,10 +109,8 @@ final class ApiHandler {
             case STATUS -> client.getStatusAsync(target.getTimeout(STATUS_TIMEOUT_MILLIS));
             case METRICS -> metrics.scrapeAsync();
             case LIST_STREAMS ->
-                CompletableFuture.completedFuture(
-                        client.isClusterKnown()
-                                ? StreamList.describeStreams(client.getSchema())
-                                : Problem.of(ErrorCode.NO_QUORUM, "this node has not loaded the schema yet"));
+                client.refreshSchemaAsync(Duration.ofMillis(DEFAULT_TIMEOUT_MILLIS))
+                        .thenApply(StreamList::describeStreams);
             case OPENAPI -> CompletableFuture.completedFuture(StaticDocuments.OPENAPI);
             case STATUS_PAGE -> CompletableFuture.completedFuture(StaticDocuments.STATUS_PAGE);
             case HEALTH -> CompletableFuture.completedFuture(Map.of("status", "ok"));

@@ -20,10 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class MetadataRequests {
     private static final int MAX_PENDING_COMMANDS = 64;
 
+    /** A client has one at a time. */
+    private static final int MAX_PENDING_PINGS = 4_096;
+
     private final ClusterView view;
     private final MetadataThread metadata;
     private final Executor shardExecutor;
     private int pendingCount;
+    private int pendingPingCount;
 
     MetadataRequests(ClusterView view, MetadataThread metadata, Executor shardExecutor) {
         this.view = view;
@@ -33,6 +37,10 @@ final class MetadataRequests {
 
     /** Answers now or later, or throws {@link VelocityException} or {@link MalformedDataException}. */
     void receiveRequest(ClientSession session, FrameType type, long requestId, long deadlineNanos, ByteReader body) {
+        if (type == FrameType.PING) {
+            confirmSchema(session, requestId, deadlineNanos);
+            return;
+        }
         if (pendingCount >= MAX_PENDING_COMMANDS) {
             throw new VelocityException(
                     ErrorCode.OVERLOADED, "%s metadata requests are waiting".formatted(MAX_PENDING_COMMANDS));
@@ -49,6 +57,29 @@ final class MetadataRequests {
             }
             default -> throw new MalformedDataException("the metadata group does not serve " + type);
         }
+    }
+
+    /** The shard runs its tasks in order, so it announces a newer schema before this answer. */
+    private void confirmSchema(ClientSession session, long requestId, long deadlineNanos) {
+        if (pendingPingCount >= MAX_PENDING_PINGS) {
+            throw new VelocityException(
+                    ErrorCode.OVERLOADED, "%s confirmations of the schema are waiting".formatted(MAX_PENDING_PINGS));
+        }
+        pendingPingCount++;
+        metadata.confirmState(
+                deadlineNanos,
+                failure -> shardExecutor.execute(() -> {
+                    pendingPingCount--;
+                    if (failure instanceof VelocityException refusal) {
+                        Responses.writeError(
+                                session.beginResponse(),
+                                requestId,
+                                refusal.getCode(),
+                                String.valueOf(refusal.getMessage()));
+                    } else {
+                        Responses.writeAnswer(session.beginResponse(), requestId, writer -> {});
+                    }
+                }));
     }
 
     private void submitCommand(

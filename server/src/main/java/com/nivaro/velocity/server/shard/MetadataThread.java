@@ -79,6 +79,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     private final ExecutorService planner =
             NodeThreads.createPool(NodeThreads.createLowPriorityFactory("planner"), 1, 1);
     private final Map<Integer, Channel> incomingChannels = new HashMap<>();
+    private final CurrentStateReads reads = new CurrentStateReads();
     private @Nullable RecoveredLog recoveredLog;
     private @Nullable MetadataService service;
     private Consumer<ClusterLayout> layoutListener = layout -> {};
@@ -111,6 +112,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     public void startThread(MetadataSnapshot snapshot, Consumer<ClusterLayout> listener) {
         executeTask(() -> {
             layoutListener = listener;
+            reads.setPublishedIndex(snapshot.point().index());
             service = new MetadataService(
                     context.config().nodeId(),
                     context.config().shardCount(),
@@ -169,7 +171,10 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
             while (!loop.isShuttingDown()) {
                 try {
                     file.writeSnapshot(snapshot);
-                    executeTask(callback);
+                    executeTask(() -> {
+                        callback.run();
+                        reads.setPublishedIndex(snapshot.point().index());
+                    });
                     return;
                 } catch (IOException failure) {
                     // The disk may be full. Each attempt writes a new file, so a failed fsync leaves nothing in doubt.
@@ -284,6 +289,12 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         });
     }
 
+    /** Calls {@code callback} with null once the shards have been given the group's current state, or with a refusal. */
+    void confirmState(long deadlineNanos, Consumer<@Nullable Throwable> callback) {
+        runWithService(running ->
+                reads.addRead(running.getRaft(), deadlineNanos).whenComplete((_, failure) -> callback.accept(failure)));
+    }
+
     void adoptPeer(Channel channel, FrameBuffer frames, int nodeId) {
         FrameHandler.adoptChannel(loop, channel, () -> {
             Channel previous = incomingChannels.put(nodeId, channel);
@@ -311,6 +322,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
             raft.onDurable(log.getDurableSequence());
         }
         long deadlineNanos = service.poll(nowNanos);
+        deadlineNanos = Math.min(deadlineNanos, reads.completeReads(nowNanos));
         log.submitBatch();
         serviceCounters = service.getCounters();
         replicaStatuses = raft == null ? List.of() : List.of(describeReplica(raft, nowNanos));

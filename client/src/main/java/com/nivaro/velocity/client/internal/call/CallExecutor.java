@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client.internal.call;
 
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
+import com.nivaro.velocity.client.internal.codec.FieldCodec;
 import com.nivaro.velocity.client.internal.routing.CallTimer;
 import com.nivaro.velocity.client.internal.routing.ClientFuture;
 import com.nivaro.velocity.client.internal.routing.ClientOptions;
@@ -57,9 +58,8 @@ public final class CallExecutor {
         long startNanos = System.nanoTime();
         CallTimer timer = observer == null ? null : new CallTimer(observer, name, startNanos);
         CompletableFuture<T> future = startOperation(startNanos, timeout, isSingleRequest ? timer : null, operation);
-        return (isSingleRequest && future instanceof Request) || (timer == null && future instanceof ClientFuture)
-                ? future
-                : wrapFuture(timer, future);
+        // A stage that the caller cancels or completes would never run its function, which may send a request.
+        return future instanceof Request && (isSingleRequest || timer == null) ? future : wrapFuture(timer, future);
     }
 
     /** Starts {@code call} and returns its result. An interrupt after the start is reported with {@code interruptCode}. */
@@ -89,10 +89,29 @@ public final class CallExecutor {
             long deadlineNanos = startNanos + (timeout == null ? defaultTimeoutNanos : toTimeoutNanos(timeout));
             ClusterMetadata cluster = submitter.getMetadata();
             return cluster == null
-                    ? discoverCluster(deadlineNanos).thenCompose(operation)
-                    : operation.apply(new Call(submitter, cluster, deadlineNanos, timer));
+                    ? discoverCluster(deadlineNanos).thenCompose(call -> applyOperation(call, operation))
+                    : applyOperation(new Call(submitter, cluster, deadlineNanos, timer), operation);
         } catch (VelocityException exception) {
             return CompletableFuture.failedFuture(exception);
+        }
+    }
+
+    /** Reports an unknown name only under a schema that the metadata group has confirmed since the start of the call. */
+    private <T extends @Nullable Object> CompletableFuture<T> applyOperation(
+            Call call, Function<Call, CompletableFuture<T>> operation) {
+        try {
+            return operation.apply(call);
+        } catch (VelocityException refusal) {
+            if (!FieldCodec.isUnknownName(refusal)) {
+                throw refusal;
+            }
+            return submitter
+                    .confirmSchema(call.deadlineNanos())
+                    .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                            failure instanceof VelocityException cause && cause.getCode() == ErrorCode.NO_QUORUM
+                                    ? Dispatcher.createUnconfirmedError(refusal)
+                                    : failure))
+                    .thenCompose(cluster -> operation.apply(new Call(submitter, cluster, call.deadlineNanos())));
         }
     }
 

@@ -8,10 +8,14 @@ import com.nivaro.velocity.client.internal.routing.InFlightLimit;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.transport.PacedEventLoop;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Spliterators;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -69,11 +73,10 @@ public final class Submitter {
 
     public <T> Request<T> submit(Request<T> request) {
         request.setEventLoop(eventLoop);
-        // An operator must be able to inspect a cluster through a saturated client.
-        int limit = request.kind == Request.Kind.OPERATOR ? 2 * ClientOptions.MAX_IN_FLIGHT_LIMIT : maxInFlight;
+        int limit = getInFlightLimit(request);
         if (!inFlight.tryAcquire(limit)) {
             request.completeWithError(
-                    new VelocityException(ErrorCode.OVERLOADED, "the client has reached maxInFlight=" + limit));
+                    new VelocityException(ErrorCode.OVERLOADED, "the client has reached maxInFlight=" + maxInFlight));
             return request;
         }
         queue.add(request);
@@ -84,6 +87,30 @@ public final class Submitter {
             failQueuedRequests();
         }
         return request;
+    }
+
+    /** Returns the metadata once its schema is at least as new as the cluster's is now. */
+    public CompletableFuture<ClusterMetadata> confirmSchema(long deadlineNanos) {
+        return submit(new Request<>(
+                Request.Kind.CONFIRMATION,
+                FrameType.PING,
+                0,
+                new ByteWriter(0),
+                deadlineNanos,
+                (answer, partition, nodeId) -> Objects.requireNonNull(getMetadata())));
+    }
+
+    private int getInFlightLimit(Request<?> request) {
+        // An operator must be able to inspect a cluster through a saturated client.
+        if (request.kind == Request.Kind.OPERATOR) {
+            return 2 * ClientOptions.MAX_IN_FLIGHT_LIMIT;
+        }
+        // Such a call counts as one, so that no limit excludes the last partitions.
+        return request.isSentToEveryPartition()
+                ? maxInFlight
+                        + Objects.requireNonNull(getMetadata()).getLayout().getPartitionCount()
+                        - 1
+                : maxInFlight;
     }
 
     <T extends @Nullable Object> ClientFuture<T> createFuture() {

@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Validates, encodes and decodes the fields of a stream or the parameters of a decision. Immutable. */
 public final class FieldCodec {
+    private static final String UNKNOWN_NAME_PREFIX = "unknown ";
+
     private final String description;
     private final SchemaDescriptor.Field[] fields;
     private final String[] labels;
@@ -62,6 +64,12 @@ public final class FieldCodec {
         }
     }
 
+    /** Returns whether a codec has thrown {@code refusal} for a name. A later schema can remove no other of its errors. */
+    public static boolean isUnknownName(VelocityException refusal) {
+        return refusal.getCode().dependsOnSchema()
+                && String.valueOf(refusal.getMessage()).startsWith(UNKNOWN_NAME_PREFIX);
+    }
+
     String getLabel(int id) {
         return labels[id];
     }
@@ -91,8 +99,8 @@ public final class FieldCodec {
         for (FieldValue value = values; value != null; value = value.previous()) {
             Integer id = idsByName.get(value.name());
             if (id == null) {
-                throw createInputError(
-                        "unknown %s '%s'; expected one of %s".formatted(description, value.name(), idsByName.keySet()));
+                throw createInputError(UNKNOWN_NAME_PREFIX
+                        + "%s '%s'; expected one of %s".formatted(description, value.name(), idsByName.keySet()));
             }
             if (valuesById[id] == null) {
                 requireAssignable(id, value);

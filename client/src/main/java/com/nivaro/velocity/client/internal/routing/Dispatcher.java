@@ -14,6 +14,7 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.ScheduledFuture;
 import java.util.Arrays;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +37,7 @@ public final class Dispatcher {
 
     private final EventLoop eventLoop;
     private final ConnectionPool pool;
+    private final SchemaConfirmer confirmer;
     private final InFlightLimit inFlight;
     private final @Nullable CallObserver observer;
     private final RequestTable table = new RequestTable(System.nanoTime());
@@ -49,10 +51,19 @@ public final class Dispatcher {
         this.inFlight = inFlight;
         observer = options.observer();
         pool = new ConnectionPool(this, eventLoop, options);
+        confirmer = new SchemaConfirmer(this, eventLoop);
     }
 
     public static VelocityException createClosedError() {
         return new VelocityException(ErrorCode.CLIENT_CLOSED, "the client is closed");
+    }
+
+    /** Returns the retryable form of a refusal that rests on a schema that may be outdated. */
+    public static VelocityException createUnconfirmedError(VelocityException refusal) {
+        return new VelocityException(
+                ErrorCode.NO_QUORUM,
+                "no majority of the metadata group has confirmed the schema, under which the request is refused: "
+                        + refusal.getMessage());
     }
 
     public ConnectionPool getPool() {
@@ -81,7 +92,27 @@ public final class Dispatcher {
             request.permit = pool.getRoute(request.partition).getLimit(request).new Permit(nowNanos, timeoutNanos);
         }
         table.add(request);
+        if (request.kind == Request.Kind.CONFIRMATION) {
+            confirmer.addRequest(request);
+        }
         dispatch(request, nowNanos);
+    }
+
+    boolean isActive(Request<?> request) {
+        return table.find(request.id) == request;
+    }
+
+    /** The schema is at least as new as it was when {@code request} began to wait. */
+    void onSchemaConfirmed(Request<?> request) {
+        VelocityException refusal = request.unconfirmedRefusal;
+        request.unconfirmedRefusal = null;
+        if (refusal == null) {
+            completeRequest(request, Request.NONE, new ByteReader());
+        } else if (getSchemaVersion() == request.refusedSchemaVersion) {
+            failRequest(request, refusal);
+        } else {
+            dispatch(request, System.nanoTime());
+        }
     }
 
     void onResponse(Connection connection, ByteReader response) {
@@ -107,7 +138,11 @@ public final class Dispatcher {
         if (request.kind == Request.Kind.WRITE && refusal.getCode().isTransient()) {
             pool.getRoute(request.partition).recordWriteFailure(index, nowNanos);
         }
-        handleRefusal(request, refusal, nowNanos);
+        if (request.mayDependOnSchema(refusal.getCode()) && !request.isOutcomeUnknown()) {
+            confirmRefusal(request, refusal);
+        } else {
+            handleRefusal(request, refusal, nowNanos);
+        }
         pool.updateOwner(hint);
         if (refusal.getCode() == ErrorCode.WRONG_SHARD && pool.isSettledReplica(request.partition, connection)) {
             connection.reconnect("the shard does not hold the partition");
@@ -187,7 +222,10 @@ public final class Dispatcher {
         } else if (nowNanos >= request.deadlineNanos) {
 
             failRequest(request, describeTimeout(request));
-        } else if (nowNanos >= request.nodeDeadlineNanos || request.kind == Request.Kind.DISCOVERY) {
+        } else if (nowNanos >= request.nodeDeadlineNanos
+                || request.kind == Request.Kind.DISCOVERY
+                || request.kind == Request.Kind.CONFIRMATION
+                || request.unconfirmedRefusal != null) {
             schedule(request, request.deadlineNanos);
         } else if (request.kind == Request.Kind.OPERATOR) {
             dispatchOperatorRequest(request, nowNanos);
@@ -334,6 +372,16 @@ public final class Dispatcher {
                 request.type, request.id, request.partition, timeoutMillis, request.body, request.bodyLength);
     }
 
+    /** The node may have been cut off or paused during a change of the schema, and this client with it. */
+    private void confirmRefusal(Request<?> request, VelocityException refusal) {
+        if (request.unconfirmedRefusal == null) {
+            request.unconfirmedRefusal = refusal;
+            request.refusedSchemaVersion = getSchemaVersion();
+            confirmer.addRequest(request);
+        }
+        schedule(request, request.deadlineNanos);
+    }
+
     private void handleRefusal(Request<?> request, VelocityException refusal, long nowNanos) {
         request.lastRefusal = refusal;
         request.possiblyLogged |= refusal.isOutcomeUnknown();
@@ -355,6 +403,10 @@ public final class Dispatcher {
         }
     }
 
+    private long getSchemaVersion() {
+        return Objects.requireNonNull(pool.getMetadata()).getSchema().getWireVersion();
+    }
+
     private boolean canTryAnotherReplica(Request<?> request) {
         return request.kind == Request.Kind.READ && request.pinnedNodeId == NodeAddress.NO_NODE;
     }
@@ -368,8 +420,7 @@ public final class Dispatcher {
         if (request.permit != null) {
             request.permit.releaseAfterAnswer(System.nanoTime());
         }
-        table.remove(request);
-        inFlight.release();
+        removeRequest(request);
         request.completeWithAnswer(result);
     }
 
@@ -378,12 +429,21 @@ public final class Dispatcher {
             long nowNanos = System.nanoTime();
             request.permit.releaseAfterFailure(nowNanos >= request.nodeDeadlineNanos, nowNanos);
         }
-        table.remove(request);
-        inFlight.release();
+        removeRequest(request);
         request.completeWithError(request.getFinalError(cause));
     }
 
+    private void removeRequest(Request<?> request) {
+        table.remove(request);
+        if (request.isCountedInFlight) {
+            inFlight.release();
+        }
+    }
+
     private VelocityException describeTimeout(Request<?> request) {
+        if (request.unconfirmedRefusal != null) {
+            return createUnconfirmedError(request.unconfirmedRefusal);
+        }
         if (request.lastRefusal != null && !request.wasRefusedWith(ErrorCode.NOT_OWNER)) {
             return request.lastRefusal;
         }
@@ -392,6 +452,7 @@ public final class Dispatcher {
         message.append(
                 switch (request.kind) {
                     case DISCOVERY, UNROUTED -> "any server";
+                    case CONFIRMATION -> "a majority of the metadata group";
                     case OPERATOR -> "node " + request.pinnedNodeId;
                     case WRITE, READ -> "partition " + request.partition;
                 });

@@ -32,7 +32,9 @@ public final class Request<T> extends ClientFuture<T> {
         /** Has a clear sensitive value, so it goes to any node, or to {@code pinnedNodeId}, which hashes and routes it. */
         UNROUTED,
         /** Is never sent; completes when the first node has described the cluster. */
-        DISCOVERY
+        DISCOVERY,
+        /** Is never sent; completes when the metadata group has confirmed that the client's schema is current. */
+        CONFIRMATION
     }
 
     /** Decodes the body of a successful response. */
@@ -88,6 +90,15 @@ public final class Request<T> extends ClientFuture<T> {
 
     @Nullable
     VelocityException lastRefusal;
+
+    /** A refusal that stands only if the metadata group confirms {@link #refusedSchemaVersion}. */
+    @Nullable
+    VelocityException unconfirmedRefusal;
+
+    long refusedSchemaVersion;
+
+    /** False for the client's own requests, which no caller has submitted. */
+    boolean isCountedInFlight = true;
 
     // The intrusive list of RequestTable.
     int bucketIndex = NONE;
@@ -168,6 +179,24 @@ public final class Request<T> extends ClientFuture<T> {
             case METADATA_COMMAND -> body[0] == 0;
             default -> false;
         };
+    }
+
+    /** Returns whether the call of this request makes one like it for every partition. */
+    public boolean isSentToEveryPartition() {
+        return switch (type) {
+            case READ_OUTCOME_FEED, MARK_HISTORY, READ_SCHEMA_PROGRESS, ACCEPT_RESTORE -> true;
+            default -> false;
+        };
+    }
+
+    /** Returns whether a later schema may accept this request, which a node has refused with {@code code}. */
+    boolean mayDependOnSchema(ErrorCode code) {
+        return code.dependsOnSchema()
+                && code != ErrorCode.FORBIDDEN
+                && switch (type) {
+                    case APPEND, BIND, DECIDE, READ_AGGREGATES, READ_EVENT, READ_STATE -> true;
+                    default -> false;
+                };
     }
 
     /** Returns whether an attempt other than the one that completed this request may have been logged. */
