@@ -21,7 +21,7 @@ An acknowledgement can precede a fork and its mark follow it. So a fork since th
 ## Following the schema
 
 Reading the client's current schema for each record leaves a race: a paused connector finds the announcement and the new records in two sockets at once. Each polled batch therefore
-waits for a `PING` to two zones, whose answers follow any announcement. Up to four batches wait at a time.
+waits for a [confirmation of the schema](confirmed-schema.md), whose answer follows any announcement. Up to four batches wait at a time.
 
 ## Stopping
 

@@ -4,7 +4,9 @@ import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.examples.FraudScorer;
 import com.nivaro.velocity.examples.MockPaymentProvider;
@@ -17,12 +19,16 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ExamplesTest {
     @TempDir
@@ -59,6 +65,75 @@ class ExamplesTest {
         }
         assertThat(scorer.scoreAuthorization("b", "card7", "donations", 100))
                 .containsExactly("card_testing_at_merchant");
+    }
+
+    @Test
+    void fraudScorerReversesAnAuthorizationWhoseAppendArrivesLate() {
+        FraudScorer scorer = new FraudScorer(client, Duration.ofSeconds(60));
+        assertThat(scorer.reverseAuthorization("late", "c2", "m2", 100).approved())
+                .isTrue();
+        scorer.scoreAuthorization("late", "c2", "m2", 100);
+        assertThat(client.readEvent("transactions", "c2", "late", ReadOptions.DEFAULTS)
+                        .event()
+                        .fields())
+                .containsEntry("reversed", true);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        // Whether the first payout was attempted, the cancelled and the second amount, and whether the service runs
+        // between.
+        "true, 2500, 2500, false, 2500",
+        "true, 2500, 2500, true, 2500",
+        "true, 2500, 1000, true, 0",
+        "false, 2500, 2500, false, 2500",
+        "false, 2500, 1000, false, 1000",
+        "false, 2500, 1000, true, 1000",
+        "false, 500, 200, true, 2200"
+    })
+    void refundServiceNeverPaysMoreThanTheChargeHasRefunded(
+            boolean wasAttempted,
+            long cancelledCents,
+            long secondCents,
+            boolean runsBetween,
+            long expectedCents,
+            @TempDir Path stateDirectory)
+            throws IOException {
+        String chargeId = UUID.randomUUID().toString();
+        Map<UUID, Long> payouts = new HashMap<>();
+        Path cursorFile = stateDirectory.resolve("cursor");
+        RefundService service = new RefundService(
+                client,
+                (key, paidChargeId, amountCents) -> payouts.put(key, paidChargeId.equals(chargeId) ? amountCents : 0),
+                cursorFile);
+        client.append(
+                "transactions",
+                Event.withId(chargeId).with("card", "c3").with("merchant", "m3").with("amount", 2500));
+        decideAmount("refund", "first-" + chargeId, chargeId, 2500);
+        if (wasAttempted) {
+            PaymentProvider failingProvider = (_, _, _) -> {
+                throw new IOException("failed");
+            };
+            assertThatThrownBy(() -> new RefundService(client, failingProvider, cursorFile)
+                            .refundCharge("first-" + chargeId, "c3", chargeId, 2500))
+                    .hasMessage("failed");
+        }
+        decideAmount("cancel_refund", "cancel-" + chargeId, chargeId, cancelledCents);
+        if (runsBetween) {
+            service.payOutstandingRefunds();
+        }
+        decideAmount("refund", "second-" + chargeId, chargeId, secondCents);
+        service.payOutstandingRefunds();
+        assertThat(payouts.values().stream().mapToLong(Long::longValue).sum()).isEqualTo(expectedCents);
+        // The other tests read the same feed, and must find nothing to pay.
+        decideAmount("cancel_refund", "last-" + chargeId, chargeId, 2500 - cancelledCents + secondCents);
+    }
+
+    private static void decideAmount(String decision, String idempotencyKey, String chargeId, long amountCents) {
+        DecisionRequest request = DecisionRequest.of(decision, idempotencyKey, "c3")
+                .withEventId(chargeId)
+                .with("amount", amountCents);
+        assertThat(client.decide("transactions", request).approved()).isTrue();
     }
 
     @Test

@@ -2,6 +2,8 @@ package com.nivaro.velocity.examples;
 
 import com.nivaro.velocity.client.Aggregates;
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.DecisionRequest;
+import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
@@ -38,12 +40,7 @@ public final class FraudScorer {
      * arguments: {@code authorizationId} makes the event count once.
      */
     public List<String> scoreAuthorization(String authorizationId, String card, String merchant, long amountCents) {
-        AppendResult append = client.append(
-                STREAM,
-                Event.withId(authorizationId)
-                        .with("card", card)
-                        .with("merchant", merchant)
-                        .with("amount", amountCents));
+        AppendResult append = appendAuthorization(authorizationId, card, merchant, amountCents);
         Aggregates cardTotals = append.aggregates();
 
         Aggregates merchantTotals = findMerchantTotals(merchant, append);
@@ -59,6 +56,29 @@ public final class FraudScorer {
             violatedRules.add("card_testing_at_merchant");
         }
         return violatedRules;
+    }
+
+    /**
+     * Releases an authorization, also one whose {@link #scoreAuthorization} has failed. After a retryable
+     * {@code VelocityException}, call it again with the same arguments.
+     */
+    public DecisionResult reverseAuthorization(String authorizationId, String card, String merchant, long amountCents) {
+        // An append with an unknown outcome may still be in flight. A reversal that overtook it would be declined for
+        // good, and the charge would stay. After this repetition, the event is stored once.
+        appendAuthorization(authorizationId, card, merchant, amountCents);
+        return client.decide(
+                STREAM,
+                DecisionRequest.of("reverse", "reverse-" + authorizationId, card)
+                        .withEventId(authorizationId));
+    }
+
+    private AppendResult appendAuthorization(String authorizationId, String card, String merchant, long amountCents) {
+        return client.append(
+                STREAM,
+                Event.withId(authorizationId)
+                        .with("card", card)
+                        .with("merchant", merchant)
+                        .with("amount", amountCents));
     }
 
     /** Returns null if the merchant's partition is unavailable. */

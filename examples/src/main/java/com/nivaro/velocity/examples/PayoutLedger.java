@@ -2,21 +2,49 @@ package com.nivaro.velocity.examples;
 
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**
- * The service's durable record of its payouts: one empty file for each. A provider remembers an idempotency key only for
+ * The service's durable record of its payouts: one empty file for each, and its amount by charge. A provider remembers an idempotency key only for
  * a while, and the feed can repeat an approval at any time, as when its cursor is lost. In production this is a table
  * whose primary key is the decision id.
  */
 record PayoutLedger(Path directory) {
+    boolean isStarted(UUID decisionId) {
+        return Files.exists(getFile(decisionId, "attempted")) || isPaid(decisionId);
+    }
+
     boolean isPaid(UUID decisionId) {
         return Files.exists(getFile(decisionId, "paid"));
+    }
+
+    /** Returns the amounts of the payouts of {@code charge} that have been made, or may have been. */
+    Map<UUID, Long> readStartedAmounts(String charge) throws IOException {
+        Map<UUID, Long> amounts = new TreeMap<>();
+        try (DirectoryStream<Path> files = Files.newDirectoryStream(createChargeDirectory(charge))) {
+            for (Path file : files) {
+                UUID decisionId = UUID.fromString(file.getFileName().toString());
+                if (isStarted(decisionId)) {
+                    amounts.put(decisionId, Long.parseLong(Files.readString(file)));
+                }
+            }
+        }
+        return amounts;
+    }
+
+    /** Precedes the first {@link #recordAttempt}. */
+    void recordAmount(String charge, UUID decisionId, long amountCents) throws IOException {
+        Path file = createChargeDirectory(charge).resolve(decisionId.toString());
+        Files.writeString(file, Long.toString(amountCents));
+        syncPaths(file, file.resolveSibling("."), directory.resolve("charges"), directory);
     }
 
     /** Records that the provider is about to be called, and returns the time of the first such attempt. */
@@ -31,6 +59,11 @@ record PayoutLedger(Path directory) {
         Files.deleteIfExists(getFile(decisionId, "attempted"));
     }
 
+    private Path createChargeDirectory(String charge) throws IOException {
+        UUID name = UUID.nameUUIDFromBytes(charge.getBytes(StandardCharsets.UTF_8));
+        return Files.createDirectories(directory.resolve("charges").resolve(name.toString()));
+    }
+
     private Path getFile(UUID decisionId, String state) {
         return directory.resolve(decisionId + "." + state);
     }
@@ -38,7 +71,11 @@ record PayoutLedger(Path directory) {
     private void createDurably(Path file) throws IOException {
         Files.createDirectories(directory);
         Files.write(file, new byte[0], StandardOpenOption.CREATE);
-        for (Path path : List.of(file, directory, directory.resolve(".."))) {
+        syncPaths(file, directory, directory.resolve(".."));
+    }
+
+    private static void syncPaths(Path... paths) throws IOException {
+        for (Path path : paths) {
             try (FileChannel channel = FileChannel.open(path)) {
                 channel.force(true);
             }

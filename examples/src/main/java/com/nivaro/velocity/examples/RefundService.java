@@ -4,7 +4,10 @@ import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.OutcomePage;
+import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.CompositeKeys;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +15,7 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 
@@ -19,6 +23,9 @@ import java.util.UUID;
  * Pays every approved refund exactly once, wherever the process crashes. The outcome feed repeats an approval until the
  * stored cursor has passed it, which gives at least once. Every repetition has the same {@code decisionId}, which gives at
  * most once: the {@link PayoutLedger} knows the completed payouts, and the provider deduplicates an interrupted one.
+ *
+ * <p>{@code cancel_refund} lowers a charge's {@code refunded} without naming a refund, so an approval alone does not
+ * justify a payout. The payouts of a charge, interrupted ones included, never exceed its current {@code refunded}.
  */
 public final class RefundService {
     private static final String STREAM = "transactions";
@@ -65,11 +72,56 @@ public final class RefundService {
     }
 
     // replayed() is not checked: the attempt that executed the decision may have crashed before it paid.
-    private void payIfApproved(DecisionResult outcome) throws IOException {
-        UUID decisionId = outcome.decisionId();
-        if (!outcome.approved() || !outcome.decision().equals(DECISION) || ledger.isPaid(decisionId)) {
+    private synchronized void payIfApproved(DecisionResult outcome) throws IOException {
+        if (!outcome.approved() || !outcome.decision().equals(DECISION)) {
             return;
         }
+        UUID decisionId = outcome.decisionId();
+        // The card is sensitive, so outcome.key() is its hash. The provider knows the card by the charge.
+        String chargeId = Objects.requireNonNull(outcome.eventId());
+        String charge = CompositeKeys.joinValues(outcome.key(), chargeId);
+        long approvedCents = (Long) Objects.requireNonNull(outcome.parameters().get("amount"));
+        if (ledger.isStarted(decisionId) && !ledger.readStartedAmounts(charge).containsKey(decisionId)) {
+            // The ledger is from a version of this service that recorded no amounts.
+            ledger.recordAmount(charge, decisionId, approvedCents);
+        }
+        if (ledger.isPaid(decisionId)) {
+            return;
+        }
+        Map<UUID, Long> payouts = ledger.readStartedAmounts(charge);
+        long startedCents = payouts.values().stream().mapToLong(Long::longValue).sum();
+        long refundedCents = readRefundedCents(outcome.key(), chargeId);
+        if (startedCents > refundedCents) {
+            System.err.printf(
+                    "service: %s is not paid, because the payouts %s of charge %s exceed refunded=%s; check them with the provider%n",
+                    decisionId, payouts, chargeId, refundedCents);
+            return;
+        }
+        if (!payouts.containsKey(decisionId) && startedCents < refundedCents) {
+            long amountCents = Math.min(approvedCents, refundedCents - startedCents);
+            ledger.recordAmount(charge, decisionId, amountCents);
+            payouts.put(decisionId, amountCents);
+        }
+        // An interrupted payout that was cancelled and approved again is finished under its first key.
+        for (Map.Entry<UUID, Long> payout : payouts.entrySet()) {
+            if (!ledger.isPaid(payout.getKey())) {
+                makePayout(payout.getKey(), chargeId, payout.getValue());
+            }
+        }
+    }
+
+    /** Returns 0 for a charge that has expired, whose refunds can no longer be checked. */
+    private long readRefundedCents(String card, String chargeId) {
+        StoredEvent charge =
+                client.readEvent(STREAM, card, chargeId, ReadOptions.DEFAULTS).event();
+        if (charge == null) {
+            System.err.printf("service: charge %s is no longer stored; settle its refunds by hand%n", chargeId);
+            return 0;
+        }
+        return (Long) Objects.requireNonNull(charge.fields().get("refunded"));
+    }
+
+    private void makePayout(UUID decisionId, String chargeId, long amountCents) throws IOException {
         Instant firstAttempt = ledger.recordAttempt(decisionId);
         if (firstAttempt.plus(MAX_RETRY_AGE).isBefore(Instant.now())) {
             System.err.printf(
@@ -77,9 +129,7 @@ public final class RefundService {
                     decisionId, firstAttempt);
             return;
         }
-        long amountCents = (Long) Objects.requireNonNull(outcome.parameters().get("amount"));
-        // The card is sensitive, so outcome.key() is its hash. The provider knows the card by the charge.
-        provider.payRefund(decisionId, Objects.requireNonNull(outcome.eventId()), amountCents);
+        provider.payRefund(decisionId, chargeId, amountCents);
         ledger.recordPayout(decisionId);
     }
 
