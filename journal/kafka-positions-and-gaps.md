@@ -21,7 +21,7 @@ named another record. A partition without a first record had no commit.
 | No coordinator just after an assignment | The partitions stay paused, and the lookup is repeated |
 
 **Not detectable.** Expired group offsets look like a new group, and a compacted record looks like a transaction marker or an aborted record. The first is logged. Both are in
-`docs/kafka.md`.
+`docs/kafka.md`, and have a test that is expected to fail.
 
 **Tests.** `ConsumerLoopTest` (`commitsTheDivergentOffsetAfterATruncation` and its neighbours), and the end of `KafkaConnectorTest.followsTheSchema…` for a gap on a real broker.
 Also run with real brokers: both original cases, a truncation while stopped and a topic replaced under a paused connector (each with both group protocols), and a gap with its remedy.

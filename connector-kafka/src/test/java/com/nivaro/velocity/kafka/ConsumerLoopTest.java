@@ -3,7 +3,9 @@ package com.nivaro.velocity.kafka;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.FakeHistory;
@@ -183,6 +185,28 @@ final class ConsumerLoopTest {
         appends.getFirst().complete(APPLIED);
         assertThatThrownBy(loop::pollRecords).hasMessageContainingAll("offsets 1 to 4 of charges-0", "--to-earliest");
         assertThat(committedOffsets).containsEntry(PARTITION, 1L);
+    }
+
+    /** A new group, which starts at the earliest offset, gets the same answers from the brokers. */
+    @Test
+    @ExpectedToFail(message = "the committed offset after a gap")
+    void staysBeforeRecordsThatWereDeletedAfterTheGroupsOffsetsHadExpired() {
+        commitRecord();
+        consumer.rebalance(List.of());
+        commits.clear();
+        consumer.updateBeginningOffsets(Map.of(PARTITION, 5L));
+        catchThrowable(this::reassignPartition);
+        assertThat(committedOffsets).as("the committed offset after a gap").containsEntry(PARTITION, 1L);
+    }
+
+    /** A transaction marker or an aborted record gives the same poll. */
+    @Test
+    @ExpectedToFail(message = "the committed offset after a gap")
+    void staysBeforeARecordThatCompactionHasRemoved() {
+        commitRecord();
+        nextOffset++;
+        catchThrowable(this::commitRecord);
+        assertThat(committedOffsets).as("the committed offset after a gap").containsEntry(PARTITION, 1L);
     }
 
     @Test
