@@ -19,6 +19,9 @@ announcement precedes the answer. `SchemaConfirmer` shares these rounds among th
 | `import` | At its start, and after each read of its input |
 | `append`, `decide`, `get` | Before converting the value of a name that the schema lacks |
 
+A call that waits holds its request by a soft reference, because a batch of events with thousands of unknown fields would otherwise fill a gateway's heap. The status page
+shows the status without the list of streams.
+
 Without a majority the error is `no_quorum`. A node of 0.2.0 refuses that `PING`, and the client then asks a majority of the group's replicas directly, which can miss only a
 version that they have logged but not applied. A Java client of 0.2.0 still trusts its own schema.
 

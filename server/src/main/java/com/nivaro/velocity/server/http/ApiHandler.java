@@ -13,7 +13,6 @@ import com.nivaro.velocity.server.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.SocketAddress;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -109,7 +108,7 @@ final class ApiHandler {
             case STATUS -> client.getStatusAsync(target.getTimeout(STATUS_TIMEOUT_MILLIS));
             case METRICS -> metrics.scrapeAsync();
             case LIST_STREAMS ->
-                client.refreshSchemaAsync(Duration.ofMillis(DEFAULT_TIMEOUT_MILLIS))
+                client.refreshSchemaAsync(target.getTimeout(STATUS_TIMEOUT_MILLIS))
                         .thenApply(StreamList::describeStreams);
             case OPENAPI -> CompletableFuture.completedFuture(StaticDocuments.OPENAPI);
             case STATUS_PAGE -> CompletableFuture.completedFuture(StaticDocuments.STATUS_PAGE);

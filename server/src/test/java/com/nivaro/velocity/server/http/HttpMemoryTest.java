@@ -82,9 +82,11 @@ class HttpMemoryTest {
 
     private static boolean isClusterKnown(InProcessCluster cluster) {
         try {
-            return sendRequest(cluster, RawHttpConnection.formatRequest("GET", "/v1/streams/none/outcomes", ""))
-                            .status()
-                    == 404;
+            return sendRequest(
+                            cluster,
+                            RawHttpConnection.formatRequest("GET", "/v1/streams/none/outcomes?timeout_ms=100", ""))
+                    .body()
+                    .contains("unknown stream");
         } catch (IOException nodeIsNotListening) {
             return false;
         }

@@ -121,6 +121,8 @@ class StatusPageTest {
         assertThat(readText("#partitions")).contains("Unreachable");
         cluster.stopNode(2);
         waitForText("#verdict", "Partitions unavailable");
+        browser.navigate().refresh();
+        waitForText("#verdict", "Partitions unavailable");
 
         cluster.stopNode(1);
         waitForText("#verdict", "No connection");

@@ -13,6 +13,7 @@ import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
+import java.lang.ref.SoftReference;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -99,19 +100,33 @@ public final class CallExecutor {
     /** Reports an unknown name only under a schema that the metadata group has confirmed since the start of the call. */
     private <T extends @Nullable Object> CompletableFuture<T> applyOperation(
             Call call, Function<Call, CompletableFuture<T>> operation) {
+        long schemaVersion = call.cluster().getSchema().getWireVersion();
         try {
             return operation.apply(call);
         } catch (VelocityException refusal) {
             if (!FieldCodec.isUnknownName(refusal)) {
                 throw refusal;
             }
+            // The operation holds a decoded request, whose size nothing has checked yet.
+            SoftReference<Function<Call, CompletableFuture<T>>> retry = new SoftReference<>(operation);
             return submitter
                     .confirmSchema(call.deadlineNanos())
                     .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                             failure instanceof VelocityException cause && cause.getCode() == ErrorCode.NO_QUORUM
                                     ? Dispatcher.createUnconfirmedError(refusal)
                                     : failure))
-                    .thenCompose(cluster -> operation.apply(new Call(submitter, cluster, call.deadlineNanos())));
+                    .thenCompose(cluster -> {
+                        if (cluster.getSchema().getWireVersion() == schemaVersion) {
+                            throw refusal;
+                        }
+                        Function<Call, CompletableFuture<T>> retained = retry.get();
+                        if (retained == null) {
+                            throw new VelocityException(
+                                    ErrorCode.OVERLOADED,
+                                    "the client ran short of memory while it loaded a newer schema");
+                        }
+                        return retained.apply(new Call(submitter, cluster, call.deadlineNanos()));
+                    });
         }
     }
 

@@ -11,7 +11,12 @@ async function refreshPage() {
   let render;
   try {
     const status = await requestJson("v1/status");
-    await loadStreams(status.schema_version);
+    // The list needs a majority of the metadata group, and the status must also show without one.
+    await loadStreams(status.schema_version).catch(failure => {
+      if (failure.status !== 503) {
+        throw failure;
+      }
+    });
     render = () => showStatus(status);
   } catch (failure) {
     render = () => (failure.status === 401 || failure.status === 403 ? showSignIn : showConnectionError)(failure);
