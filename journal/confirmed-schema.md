@@ -15,7 +15,7 @@ announcement precedes the answer. `SchemaConfirmer` shares these rounds among th
 |---|---|
 | Any call | After an unknown stream, key, decision, field or parameter. It is then encoded again. Other local errors hold in every later schema |
 | An append, a decision or a read | After a node's `invalid_input` or `unknown_…`. It is repeated if the version has changed |
-| `GET /v1/streams`, `connect kafka` at its start and for each batch | Always |
+| `GET /v1/streams`, `connect kafka` for each batch | Always |
 | `import` | At its start, and after each read of its input |
 | `append`, `decide`, `get` | Before converting the value of a name that the schema lacks |
 

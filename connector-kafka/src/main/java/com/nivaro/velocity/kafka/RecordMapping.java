@@ -58,7 +58,7 @@ public final class RecordMapping {
         return newest.equals(format) ? this : new RecordMapping(newest, sources);
     }
 
-    String getStreamName() {
+    public String getStreamName() {
         return format.getStreamName();
     }
 

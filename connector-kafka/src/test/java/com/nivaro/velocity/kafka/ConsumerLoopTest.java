@@ -195,7 +195,7 @@ final class ConsumerLoopTest {
         consumer.rebalance(List.of());
         commits.clear();
         consumer.updateBeginningOffsets(Map.of(PARTITION, 5L));
-        catchThrowable(this::reassignPartition);
+        var _ = catchThrowable(this::reassignPartition);
         assertThat(committedOffsets).as("the committed offset after a gap").containsEntry(PARTITION, 1L);
     }
 
@@ -205,7 +205,7 @@ final class ConsumerLoopTest {
     void staysBeforeARecordThatCompactionHasRemoved() {
         commitRecord();
         nextOffset++;
-        catchThrowable(this::commitRecord);
+        var _ = catchThrowable(this::commitRecord);
         assertThat(committedOffsets).as("the committed offset after a gap").containsEntry(PARTITION, 1L);
     }
 

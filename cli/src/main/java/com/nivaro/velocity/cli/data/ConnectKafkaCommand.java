@@ -5,7 +5,6 @@ import com.nivaro.velocity.cli.common.StandardOutput;
 import com.nivaro.velocity.client.Futures;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.client.VelocityClientBuilder;
-import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.kafka.ConnectorOptions;
 import com.nivaro.velocity.kafka.KafkaConnector;
@@ -112,11 +111,11 @@ final class ConnectKafkaCommand implements Callable<Integer> {
 
     private void runConnector() throws IOException, InterruptedException {
         try (VelocityClient client = cluster.connectClient(timeout)) {
-            EventFormat format = ingest.createFormat(new ConfirmedSchema(client, timeout).readSchema());
-            String stream = format.getStreamName();
+            RecordMapping mapping = createMapping(client);
+            String stream = mapping.getStreamName();
             KafkaConnector connector = new KafkaConnector(
                     createOptions(stream),
-                    new RecordMapping(format, FieldArguments.splitArguments("--map", sources)),
+                    mapping,
                     message -> System.err.println(Instant.now().truncatedTo(ChronoUnit.MILLIS) + " " + message));
             long startNanos = System.nanoTime();
             IngestSummary summary =
@@ -137,6 +136,17 @@ final class ConnectKafkaCommand implements Callable<Integer> {
                         failure);
             }
             throw failure;
+        }
+    }
+
+    /** Each batch confirms the schema, so a connector can start in an outage. Only a refusal needs a confirmation now. */
+    private RecordMapping createMapping(VelocityClient client) {
+        Map<String, String> sourcesByName = FieldArguments.splitArguments("--map", sources);
+        try {
+            return new RecordMapping(ingest.createFormat(client.getSchema()), sourcesByName);
+        } catch (VelocityException | IllegalArgumentException _) {
+            return new RecordMapping(
+                    ingest.createFormat(new ConfirmedSchema(client, timeout).readSchema()), sourcesByName);
         }
     }
 
