@@ -28,6 +28,30 @@ public final class Aggregates {
 
     /** {@code namesById} may be of a later version of the schema than the answer. */
     static Aggregates read(ByteReader reader, List<String> namesById, ValueHasher hasher, int keyIndex) {
+        return readValues(reader, namesById, hasher, keyIndex, null);
+    }
+
+    /** Reads the rest of an append's answer. A replayed one can list the ids that were hashes when it was first given. */
+    static Aggregates readOfAppend(ByteReader reader, List<String> namesById, ValueHasher hasher) {
+        int offset = reader.getOffset();
+        int length = reader.getRemaining();
+        Aggregates aggregates = read(reader, namesById, hasher, 0);
+        return reader.hasRemaining()
+                ? readValues(
+                        new ByteReader(reader.getArray(), offset, length),
+                        namesById,
+                        hasher,
+                        0,
+                        reader.readList(ByteReader::readVarInt))
+                : aggregates;
+    }
+
+    private static Aggregates readValues(
+            ByteReader reader,
+            List<String> namesById,
+            ValueHasher hasher,
+            int keyIndex,
+            @Nullable List<Integer> hashIds) {
         int count = reader.readCount();
         if (count > namesById.size()) {
             throw new MalformedDataException(
@@ -38,10 +62,10 @@ public final class Aggregates {
         for (int index = 0; index < count; index++) {
             Object value = AggregateValues.read(reader);
             if (value instanceof String text) {
-                value = hasher.formatAggregate(keyIndex, index, text);
+                value = formatText(hasher, keyIndex, hashIds, index, text);
             } else if (value instanceof AggregateValues.Incomplete incomplete
                     && incomplete.value() instanceof String text) {
-                value = new AggregateValues.Incomplete(hasher.formatAggregate(keyIndex, index, text));
+                value = new AggregateValues.Incomplete(formatText(hasher, keyIndex, hashIds, index, text));
             }
             values[index] = value;
             hasMarkedValue |= values[index] instanceof Record;
@@ -49,6 +73,14 @@ public final class Aggregates {
         return hasMarkedValue || count < namesById.size()
                 ? resolveMarks(namesById, values)
                 : new Aggregates(namesById, values, List.of(), List.of());
+    }
+
+    private static String formatText(
+            ValueHasher hasher, int keyIndex, @Nullable List<Integer> hashIds, int id, String text) {
+        if (hashIds == null) {
+            return hasher.formatAggregate(keyIndex, id, text);
+        }
+        return hashIds.contains(id) ? hasher.formatHash(text) : text;
     }
 
     private static Aggregates resolveMarks(List<String> namesById, @Nullable Object[] valuesById) {

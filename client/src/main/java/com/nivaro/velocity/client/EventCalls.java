@@ -66,7 +66,8 @@ final class EventCalls {
                     Position position = Position.read(answer, partition);
                     long asOf = answer.readVarLong();
                     Position originalPosition = answer.readBoolean() ? Position.read(answer, partition) : null;
-                    Aggregates aggregates = Aggregates.read(answer, stream.getAggregateNames(0), stream.getHasher(), 0);
+                    Aggregates aggregates =
+                            Aggregates.readOfAppend(answer, stream.getAggregateNames(0), stream.getHasher());
                     cluster.recordWrite(position);
                     return new AppendResult(
                             aggregates,

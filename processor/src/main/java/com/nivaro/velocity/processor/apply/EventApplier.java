@@ -31,7 +31,7 @@ final class EventApplier {
         records = components.records();
         primary = components.windows().getWindows(stream.id(), 0);
         aggregator = new EventAggregator(stream, components);
-        firstAnswers = new FirstAnswers(progress, records);
+        firstAnswers = new FirstAnswers(progress, records, components.windows().getRules());
         values = new FieldValues(stream.fields());
     }
 

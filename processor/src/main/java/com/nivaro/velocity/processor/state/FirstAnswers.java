@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.WindowOperation;
 import com.nivaro.velocity.processor.format.EventRecord;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Stores the aggregates from before each event that was appended with {@code exclude_current}, and replays them to its
  * retries ({@code journal/retried-answers.md}). A record is a {@code u8} version, the {@code var} time of the event, the
- * {@code position} and {@code var} as_of of the answer, and the {@code aggregates}.
+ * {@code position} and {@code var} as_of of the answer, the {@code aggregates} and, if needed, the {@link AnswerHashIds}.
  */
 public final class FirstAnswers {
     private static final int VERSION = 1;
@@ -38,9 +39,11 @@ public final class FirstAnswers {
 
     private final ApplyProgress progress;
     private final RecentRecords records;
+    private final EvaluationRules rules;
     private final ByteWriter key = new ByteWriter();
 
-    public FirstAnswers(ApplyProgress progress, RecentRecords records) {
+    public FirstAnswers(ApplyProgress progress, RecentRecords records, EvaluationRules rules) {
+        this.rules = rules;
         this.progress = progress;
         this.records = records;
     }
@@ -77,7 +80,11 @@ public final class FirstAnswers {
         RecordKeys.writeAnswerKey(array, eventKeyOffset, primaryKey.keyOffset + primaryKey.keyLength, key);
         ByteWriter value = records.beginRecord(key.getArray(), 0, key.getSize());
         progress.writePosition(value.writeByte(VERSION).writeVarLong(eventTime));
-        progress.writeTotals(primary, value.writeVarLong(progress.getLogTime()));
+        int aggregatesOffset = value.writeVarLong(progress.getLogTime()).getSize();
+        progress.writeTotals(primary, value);
+        if (rules.isActive()) {
+            AnswerHashIds.writeIds(primary.getDefinition(), value, aggregatesOffset);
+        }
         records.endRecord();
     }
 }

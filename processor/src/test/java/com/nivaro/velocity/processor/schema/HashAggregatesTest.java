@@ -3,7 +3,6 @@ package com.nivaro.velocity.processor.schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.change.SchemaEffects;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -42,18 +41,6 @@ class HashAggregatesTest {
         applyVersion("device_c", "session_c");
 
         assertThatThrownBy(() -> applyVersion("device_c", "device_b")).hasMessageContaining("has returned hashes");
-    }
-
-    @Test
-    @ExpectedToFail(message = "ids that replayed answers can have as hashes")
-    void listsANameWhoseRedefinitionToHashesWasRolledBack() {
-        applyVersion("session_a", "session_b");
-        applyVersion("device_a", "session_a");
-
-        assertThat(HashAggregates.listHashIds(
-                        schema, schema.getStreams().getFirst().getPrimaryKey()))
-                .as("ids that replayed answers can have as hashes")
-                .contains(1);
     }
 
     /** Decodes the stored form, as a restarted node does. */

@@ -185,6 +185,11 @@ class HashKeyGrantTest {
                 .fields()
                 .get("holder");
 
+        String uuid = "123e4567-e89b-12d3-a456-426614174000";
+        AppendOptions excluding = AppendOptions.DEFAULTS.withExcludeCurrent(true);
+        keyless.append(STREAM, createEvent("e1", "4017", uuid));
+        keyless.append(STREAM, createEvent("e2", "4017", "second"), excluding);
+
         SchemaSource next = new SchemaSource(SCHEMA.replace("field: merchant", "field: holder"), true);
         keyless.submitMetadataCommand(
                 new MetadataCommand.ApplySchema(1, "next.yaml", next, Set.of(SchemaRisk.values())), false);
@@ -193,6 +198,28 @@ class HashKeyGrantTest {
                 "the aggregate shows the hash",
                 () -> holderHash.equals(
                         keyless.read(STREAM, "card", "4001").aggregates().getString("last_party")));
+        assertThat(keyless.append(STREAM, createEvent("e2", "4017", "second"), excluding)
+                        .aggregates()
+                        .getString("last_party"))
+                .as("a replayed clear value")
+                .isEqualTo(uuid);
+
+        keyless.append(STREAM, createEvent("e2", "4001", "second"), excluding);
+        keyless.submitMetadataCommand(
+                new MetadataCommand.ApplySchema(
+                        2, "back.yaml", new SchemaSource(SCHEMA, true), Set.of(SchemaRisk.values())),
+                false);
+        InProcessCluster.waitUntil(
+                "the aggregate shows the clear value",
+                () -> "second"
+                        .equals(keyless.read(STREAM, "card", "4001")
+                                .aggregates()
+                                .getString("last_party")));
+        assertThat(keyless.append(STREAM, createEvent("e2", "4001", "second"), excluding)
+                        .aggregates()
+                        .getString("last_party"))
+                .as("a replayed hash")
+                .isEqualTo(holderHash);
     }
 
     @Test

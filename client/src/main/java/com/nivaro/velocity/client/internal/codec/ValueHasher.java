@@ -61,7 +61,7 @@ public final class ValueHasher {
     }
 
     /** Returns the form of a hash from the wire that callers see. */
-    String formatHash(String hash) {
+    public String formatHash(String hash) {
         String prefix = printedPrefix;
         return (prefix == null ? PREFIX : prefix) + hash;
     }
