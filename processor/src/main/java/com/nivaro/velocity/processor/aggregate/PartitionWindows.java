@@ -241,7 +241,7 @@ public final class PartitionWindows implements AutoCloseable {
 
     /** Applies a new input like {@link #replayInput}. The caller must then record it in the {@link WindowInputLog}. */
     public long applyInput(byte[] array, int end, WindowOperation key, long logTime) {
-        long expiryTime = replayInput(array, end, key, logTime);
+        long expiryTime = addToWindows(array, end, key, logTime);
         if ((key.inputKind == KeyWindows.KIND_BACKFILL || key.inputKind == KeyWindows.KIND_COVERAGE)
                 && windows[key.windowsIndex].getDefinition().index() > 0) {
             advancedCoverages.addAll(windows[key.windowsIndex].listAdvancedCoverages());
@@ -249,8 +249,13 @@ public final class PartitionWindows implements AutoCloseable {
         return expiryTime;
     }
 
-    /** Applies the window input that ends at {@code end}, whose key has been decoded, and returns its expiry time. */
+    /** Applies the stored window input that ends at {@code end}, whose key has been decoded, and returns its expiry time. */
     public long replayInput(byte[] array, int end, WindowOperation key, long logTime) {
+        inputLog.addReplayedBytes(end - key.keyOffset);
+        return addToWindows(array, end, key, logTime);
+    }
+
+    private long addToWindows(byte[] array, int end, WindowOperation key, long logTime) {
         int keyEnd = key.keyOffset + key.keyLength;
         return windows[key.windowsIndex].applyInput(key, content.wrap(array, keyEnd, end - keyEnd), logTime);
     }

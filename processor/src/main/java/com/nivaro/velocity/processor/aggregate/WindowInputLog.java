@@ -35,6 +35,10 @@ public final class WindowInputLog {
     private List<byte[]> chunks = new ArrayList<>();
     private long inputBytes;
     private long totalBytes;
+
+    /** The part of {@link #totalBytes} that a complete snapshot pass has made obsolete. */
+    private long supersededBytes;
+
     private long expiryTime;
     private boolean isRewound;
 
@@ -103,7 +107,22 @@ public final class WindowInputLog {
         return inputBytes;
     }
 
-    /** Returns the size of all inputs since the partition was created or restored. */
+    /** Counts an input of the restored checkpoint. */
+    public void addReplayedBytes(long byteCount) {
+        totalBytes += byteCount;
+    }
+
+    /** Records that a pass is complete which began at this value of {@link #getTotalBytes}. */
+    void setSupersededBytes(long byteCount) {
+        supersededBytes = byteCount;
+    }
+
+    /** Returns the size of the inputs that a restart would replay, unless a window has passed them. */
+    long getRetainedBytes() {
+        return totalBytes - supersededBytes;
+    }
+
+    /** Returns the size of all inputs since the partition was created, or of those that it has replayed and all later ones. */
     long getTotalBytes() {
         return totalBytes;
     }

@@ -12,10 +12,19 @@ import java.util.List;
  * copies the live entries of every table into the input log, at half the rate of new inputs. Once it is complete, the
  * tables need no input from before its start. A checkpoint therefore writes at most 1.5 times the inputs, and a restart
  * reads at most about 6 times the size of the entries. Each replica makes its own passes; no answer depends on them.
+ *
+ * <p>A restart or a change of the schema abandons a pass. Once the inputs have outgrown the tables for that reason, a pass is
+ * overdue: it starts at once, and does not wait for new inputs.
  */
 final class WindowSnapshots {
     private static final int INPUT_BYTES_PER_SNAPSHOT_BYTE = 2;
     private static final int MAX_STEPS_PER_SLICE = 64;
+
+    /** Paced passes retain less than this many times the memory of the windows. */
+    private static final int OVERDUE_FACTOR = 8;
+
+    /** An overdue pass waits for a checkpoint at this size of the inputs in memory. */
+    private static final long MAX_OVERDUE_INPUT_BYTES = 64L << 20;
 
     private record PendingTable(KeyWindows windows, int tableIndex, SnapshotCursor cursor) {}
 
@@ -25,6 +34,9 @@ final class WindowSnapshots {
     private final ArrayDeque<PendingTable> pendingTables = new ArrayDeque<>();
     private final ByteWriter input = new ByteWriter();
     private long passStartTime;
+    private long passStartBytes;
+    private boolean hasCheckedRetention;
+    private boolean isOverdue;
 
     /** The pass continues when {@link WindowInputLog#getTotalBytes} exceeds this. */
     private long resumeAtBytes;
@@ -49,20 +61,20 @@ final class WindowSnapshots {
             return logTime;
         }
         if (pendingTables.isEmpty()) {
-            passStartTime = logTime;
-            resumeAtBytes = inputLog.getTotalBytes();
-            for (KeyWindows windows : allWindows) {
-                List<AggregateTable> tables = windows.getColumns().getTables();
-                for (int index = 0; index < tables.size(); index++) {
-                    pendingTables.add(new PendingTable(windows, index, new SnapshotCursor(tables.get(index))));
-                }
-            }
+            startPass(logTime);
         }
         return completePassStartTime;
     }
 
     /** Does a bounded part of the pass, and returns whether more is due. */
     boolean writeSlice(long logTime) {
+        if (hasTables && !hasCheckedRetention) {
+            hasCheckedRetention = true;
+            isOverdue = inputLog.getRetainedBytes() > OVERDUE_FACTOR * computeAllocatedBytes();
+            if (isOverdue && pendingTables.isEmpty()) {
+                startPass(logTime);
+            }
+        }
         for (int stepCount = 0; stepCount < MAX_STEPS_PER_SLICE && isDue(); stepCount++) {
             PendingTable table = pendingTables.getFirst();
             input.clear();
@@ -77,12 +89,34 @@ final class WindowSnapshots {
             }
             if (pendingTables.isEmpty()) {
                 completePassStartTime = passStartTime;
+                inputLog.setSupersededBytes(passStartBytes);
+                isOverdue = false;
             }
         }
         return isDue();
     }
 
+    private void startPass(long logTime) {
+        passStartTime = logTime;
+        passStartBytes = inputLog.getTotalBytes();
+        resumeAtBytes = passStartBytes;
+        for (KeyWindows windows : allWindows) {
+            List<AggregateTable> tables = windows.getColumns().getTables();
+            for (int index = 0; index < tables.size(); index++) {
+                pendingTables.add(new PendingTable(windows, index, new SnapshotCursor(tables.get(index))));
+            }
+        }
+    }
+
+    private long computeAllocatedBytes() {
+        return allWindows.stream()
+                .mapToLong(windows -> windows.getColumns().getStore().getAllocatedBytes())
+                .sum();
+    }
+
     private boolean isDue() {
-        return !pendingTables.isEmpty() && inputLog.getTotalBytes() > resumeAtBytes;
+        return !pendingTables.isEmpty()
+                && (inputLog.getTotalBytes() > resumeAtBytes
+                        || (isOverdue && inputLog.getInputBytes() < MAX_OVERDUE_INPUT_BYTES));
     }
 }

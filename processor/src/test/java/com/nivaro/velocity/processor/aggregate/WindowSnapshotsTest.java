@@ -56,4 +56,33 @@ class WindowSnapshotsTest {
             }
         }
     }
+
+    @Test
+    void boundsTheRetainedInputsOfAReplicaThatRestartsAfterEveryCheckpoint() {
+        try (TestReplica replica = new TestReplica(REQUESTS.schema(), 0, 1, 1)) {
+            int keyCount = 20;
+            long time = 1_000_000;
+            long peakBytes = 0;
+            for (int index = 1; index <= 20_000; index++) {
+                byte[] body = REQUESTS.encodeAppend("e" + index, "c" + index % keyCount, null, Map.of("amount", 2));
+                time += 100_000;
+                replica.executeWrite(FrameType.APPEND, body, time);
+                replica.getState().sweep();
+                if (index % EVENTS_PER_CHECKPOINT == 0) {
+                    replica.advanceCheckpoint();
+                    replica.advanceCheckpoint();
+                    replica.restartReplica(index);
+                    peakBytes = Math.max(peakBytes, replica.getWindowChunkBytes());
+                }
+            }
+
+            // All inputs together take more than 200,000 bytes.
+            assertThat(peakBytes).isLessThan(150_000);
+            for (int key = 0; key < keyCount; key++) {
+                byte[] query = REQUESTS.encodeAggregatesRead(0, "c" + key, false);
+                assertThat(Answers.readAggregates(replica.executeRead(FrameType.READ_AGGREGATES, query, time)))
+                        .endsWith(2_000L);
+            }
+        }
+    }
 }

@@ -3,6 +3,7 @@ package com.nivaro.velocity.storage.history.segment;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.format.OutboxRecord;
+import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.record.RecordCursor;
 import com.nivaro.velocity.processor.request.PreparedWrite;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -103,6 +105,7 @@ final class PaymentTraffic implements AutoCloseable {
         Charge refunded =
                 charges.isEmpty() || random.nextDouble() >= REFUND_RATIO * EVENTS_PER_ENTRY ? null : writeRefund();
         // Stands for the deliveries and trims between the events.
+        state.getDigest().setWritesProbes(false);
         for (int count = random.nextInt(8); count > 0; count--) {
             state.writeDigestCommand(entry);
         }
@@ -170,7 +173,8 @@ final class PaymentTraffic implements AutoCloseable {
         PreparedWrite write = state.prepareWrite(type, new ByteReader(body.toByteArray()));
         byte[][] stored = new byte[write.getRecordKeys().length][];
         if (storedEvent != null) {
-            stored[1] = storedEvent;
+            byte[][] keys = write.getRecordKeys();
+            Arrays.setAll(stored, index -> RecordKeys.isEventKey(keys[index]) ? storedEvent : null);
         }
         write.writeCommand(stored, time, entry);
         return write;
