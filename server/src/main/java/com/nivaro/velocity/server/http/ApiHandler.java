@@ -6,6 +6,7 @@ import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
@@ -13,6 +14,7 @@ import com.nivaro.velocity.server.security.Caller;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.SocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class ApiHandler {
     private static final long DEFAULT_TIMEOUT_MILLIS = 2_000;
     private static final long STATUS_TIMEOUT_MILLIS = 1_000;
+    private static final long MIN_TIMEOUT_NANOS = 1_000_000;
     private static final String IDEMPOTENCY_KEY_HEADER = "Idempotency-Key";
 
     /** A response with status 405, which needs an {@code Allow} header. */
@@ -51,7 +54,8 @@ final class ApiHandler {
     }
 
     /** Returns a future of {@link MethodNotAllowed} or of a value that {@link ResultJson} renders. Never throws. */
-    CompletableFuture<?> handleRequest(HttpRequest request, ByteWriter body, @Nullable SocketAddress address) {
+    CompletableFuture<?> handleRequest(
+            HttpRequest request, ByteWriter body, @Nullable SocketAddress address, ResultCharge charge) {
         try {
             RequestTarget target = RequestTarget.parse(request.uri());
             Route route = Route.find(request.method(), target.segments());
@@ -65,8 +69,8 @@ final class ApiHandler {
                         Problem.createMethodNotAllowed(request.method(), allowedMethods), allowedMethods));
             }
             target.requireKnownParameters(route.getParameterNames());
-            long startNanos = System.nanoTime();
-            CompletableFuture<?> call = callRoute(route, target, request.headers(), body, caller);
+            long startNanos = MonotonicClock.nanoTime();
+            CompletableFuture<?> call = callRoute(route, target, request.headers(), body, caller, charge);
             metrics.timeCall(route, startNanos, call);
             return call;
         } catch (RuntimeException exception) {
@@ -83,7 +87,12 @@ final class ApiHandler {
     }
 
     private CompletableFuture<?> callRoute(
-            Route route, RequestTarget target, HttpHeaders headers, ByteWriter body, Caller caller) {
+            Route route,
+            RequestTarget target,
+            HttpHeaders headers,
+            ByteWriter body,
+            Caller caller,
+            ResultCharge charge) {
         List<String> path = target.segments();
         return switch (route) {
             case APPEND ->
@@ -92,9 +101,9 @@ final class ApiHandler {
                         StrictJsonReader.parseBody(body, RequestBodies::readAppend),
                         getAppendOptions(target, 0),
                         caller);
-            case APPEND_BATCH -> appendBatch(path.get(3), target, body, caller);
+            case APPEND_BATCH -> appendBatch(path.get(3), target, body, caller, charge);
             case READ_KEY -> client.readAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
-            case READ_KEYS -> readKeys(path.get(3), target, body);
+            case READ_KEYS -> readKeys(path.get(3), target, body, charge);
             case READ_EVENT ->
                 client.readEventAsync(path.get(3), path.get(5), path.get(6), path.get(8), getReadOptions(target))
                         .thenApply(result -> result.event() == null ? Problem.createMissingEvent(result) : result);
@@ -135,24 +144,32 @@ final class ApiHandler {
         return client.appendAsync(stream, append.event(), append.addOptions(options));
     }
 
-    private CompletableFuture<?> appendBatch(String stream, RequestTarget target, ByteWriter body, Caller caller) {
+    private CompletableFuture<?> appendBatch(
+            String stream, RequestTarget target, ByteWriter body, Caller caller, ResultCharge charge) {
         Batch<RequestBodies.Append> appends = new Batch<>(body, "events", RequestBodies::readAppend);
         AppendOptions options = getAppendOptions(target, appends.getSize());
-        return appends.callForEach(append -> append(stream, append, options, caller));
+        return appends.callForEach(append -> append(stream, append, options, caller), charge);
     }
 
-    private CompletableFuture<?> readKeys(String stream, RequestTarget target, ByteWriter body) {
+    private CompletableFuture<?> readKeys(String stream, RequestTarget target, ByteWriter body, ResultCharge charge) {
         Batch<RequestBodies.KeyRead> reads = new Batch<>(body, "keys", RequestBodies::readKeyRead);
-        ReadOptions options = target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.getSize());
-        return reads.callForEach(read -> {
-            if (read.readsState()) {
-                return client.readStateAsync(stream, read.keyName(), read.keyValue(), options);
-            }
-            String eventId = read.eventId();
-            return eventId == null
-                    ? client.readAsync(stream, read.keyName(), read.keyValue(), options)
-                    : client.readEventAsync(stream, read.keyName(), read.keyValue(), eventId, options);
-        });
+        ReadOptions batchOptions = target.getReadOptions(DEFAULT_TIMEOUT_MILLIS + reads.getSize());
+        long deadlineNanos = MonotonicClock.nanoTime()
+                + target.getTimeout(DEFAULT_TIMEOUT_MILLIS + reads.getSize()).toNanos();
+        return reads.readEach(
+                read -> {
+                    // Later reads start as earlier ones end, and share the request's timeout.
+                    ReadOptions options = batchOptions.withTimeout(
+                            Duration.ofNanos(Math.max(MIN_TIMEOUT_NANOS, deadlineNanos - MonotonicClock.nanoTime())));
+                    if (read.readsState()) {
+                        return client.readStateAsync(stream, read.keyName(), read.keyValue(), options);
+                    }
+                    String eventId = read.eventId();
+                    return eventId == null
+                            ? client.readAsync(stream, read.keyName(), read.keyValue(), options)
+                            : client.readEventAsync(stream, read.keyName(), read.keyValue(), eventId, options);
+                },
+                charge);
     }
 
     private CompletableFuture<?> decide(

@@ -2,10 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -41,46 +38,44 @@ final class Batch<T> {
         return size;
     }
 
-    /** Returns an answer or a problem for each element. An unknown stream fails a request without effect as a whole. */
-    CompletableFuture<?> callForEach(Function<T, CompletableFuture<?>> operation) {
-        List<CompletableFuture<Object>> results = elements == null
-                ? startCalls(mapElements(operation), Function.identity())
-                : startCalls(elements, operation);
-        return CompletableFuture.allOf(results.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> combineResults(
-                        results.stream().map(CompletableFuture::join).toList()));
+    /**
+     * Starts all writes at once, and returns an answer or a problem for each. An unknown stream fails a request without
+     * effect as a whole.
+     */
+    CompletableFuture<?> callForEach(Function<T, CompletableFuture<?>> operation, ResultCharge charge) {
+        BatchResults results = new BatchResults(size, charge, ErrorCode.OUTCOME_UNKNOWN);
+        if (elements == null) {
+            startCalls(mapElements(operation), Function.identity(), results);
+        } else {
+            startCalls(elements, operation, results);
+        }
+        return results.getResponse();
     }
 
-    private static <E> List<CompletableFuture<Object>> startCalls(
-            List<CompletableFuture<E>> inputs, Function<E, CompletableFuture<?>> operation) {
-        List<CompletableFuture<Object>> results = new ArrayList<>(inputs.size());
-        for (CompletableFuture<E> input : inputs) {
-            CompletableFuture<?> answer = input.isCompletedExceptionally() ? input : operation.apply(input.join());
-            results.add(answer.handle(Batch::toElementResult));
+    /** As {@link #callForEach}, for reads, whose answers can be far larger than their requests. */
+    CompletableFuture<?> readEach(Function<T, CompletableFuture<?>> operation, ResultCharge charge) {
+        List<CompletableFuture<T>> reads = elements == null ? mapElements(Function.identity()) : elements;
+        BatchResults results = new BatchResults(size, charge, ErrorCode.OVERLOADED);
+        new ReadWindow(size, index -> startCall(reads.get(index), operation), results).startReads();
+        return results.getResponse();
+    }
+
+    private static <E> void startCalls(
+            List<CompletableFuture<E>> inputs, Function<E, CompletableFuture<?>> operation, BatchResults results) {
+        for (int index = 0; index < inputs.size(); index++) {
+            int elementIndex = index;
+            startCall(inputs.get(index), operation)
+                    .whenComplete((answer, failure) -> results.addResult(elementIndex, answer, failure));
         }
-        return results;
+    }
+
+    private static <E> CompletableFuture<?> startCall(
+            CompletableFuture<E> input, Function<E, CompletableFuture<?>> operation) {
+        return input.isCompletedExceptionally() ? input : operation.apply(input.join());
     }
 
     private <R> List<CompletableFuture<R>> mapElements(Function<T, R> mapper) {
         return StrictJsonReader.parseBody(
                 body, json -> RequestBodies.readBatch(json, arrayName, decoder.andThen(mapper)));
-    }
-
-    private static Object toElementResult(@Nullable Object answer, @Nullable Throwable failure) {
-        return failure == null ? Objects.requireNonNull(answer) : Problem.fromFailure(failure);
-    }
-
-    /** A stream can be created while a batch runs, and a problem for the whole request denies every effect. */
-    private static Object combineResults(List<Object> results) {
-        Problem unknownStream = null;
-        for (Object result : results) {
-            if (!(result instanceof Problem problem) || problem.outcomeUnknown()) {
-                return Map.of("results", results);
-            }
-            if (unknownStream == null && problem.code().equals(ErrorCode.UNKNOWN_STREAM.getExternalName())) {
-                unknownStream = problem;
-            }
-        }
-        return unknownStream == null ? Map.of("results", results) : unknownStream;
     }
 }

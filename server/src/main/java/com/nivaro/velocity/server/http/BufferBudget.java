@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.http;
 
+import com.nivaro.velocity.protocol.ErrorCode;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -21,6 +22,16 @@ final class BufferBudget {
 
     long getLimitBytes() {
         return limitBytes;
+    }
+
+    /** Responses may use twice the limit, so that new bodies are refused before finished work is discarded. */
+    long getResponseLimitBytes() {
+        return 2 * limitBytes;
+    }
+
+    Problem describeExhaustion(ErrorCode code) {
+        return Problem.of(
+                code, "large bodies and responses exceed this node's limit of %s bytes".formatted(limitBytes));
     }
 
     /** Adds {@code byteCount}, which may be negative, and returns the new total. */

@@ -199,7 +199,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         } else if (length > MAX_BODY_BYTES - body.getSize()) {
             sendResponse(context, head, describeOversizedBody());
         } else if (!countBufferedBytes(body.getSize() + length, budget.getLimitBytes())) {
-            sendResponse(context, head, describeExhaustedBudget(ErrorCode.OVERLOADED));
+            sendResponse(context, head, budget.describeExhaustion(ErrorCode.OVERLOADED));
         } else {
             int offset = body.reserveBytes(length);
             content.content().readBytes(body.getArray(), offset, length);
@@ -216,10 +216,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         executing = true;
         responding = true;
         // Rendering happens on this connection's thread, to keep it off the client's single I/O thread.
-        api.handleRequest(head, body, context.channel().remoteAddress())
+        ResultCharge charge = new ResultCharge(budget);
+        api.handleRequest(head, body, context.channel().remoteAddress(), charge)
                 .whenCompleteAsync(
-                        (result, failure) ->
-                                sendResponse(context, head, failure == null ? result : Problem.fromFailure(failure)),
+                        (result, failure) -> {
+                            charge.releaseBytes();
+                            sendResponse(context, head, failure == null ? result : Problem.fromFailure(failure));
+                        },
                         context.executor());
     }
 
@@ -232,11 +235,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         keepAlive &= !api.isStopping();
         api.countResponse(result);
         ByteBuf response = HttpResponses.encodeResponse(context.alloc(), head, result, keepAlive);
-        // Responses may use twice the limit, so that new bodies are refused before finished work is discarded.
-        if (!countBufferedBytes(response.readableBytes(), 2 * budget.getLimitBytes())) {
+        if (!countBufferedBytes(response.readableBytes(), budget.getResponseLimitBytes())) {
             response.release();
             ErrorCode code = head.method().equals(HttpMethod.POST) ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.OVERLOADED;
-            response = HttpResponses.encodeResponse(context.alloc(), head, describeExhaustedBudget(code), keepAlive);
+            response = HttpResponses.encodeResponse(context.alloc(), head, budget.describeExhaustion(code), keepAlive);
             releaseBufferedBytes();
         }
         cancelTransferTimer();
@@ -289,12 +291,6 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private void releaseBufferedBytes() {
         cancelTransferTimer();
         countBufferedBytes(0, Long.MAX_VALUE);
-    }
-
-    private Problem describeExhaustedBudget(ErrorCode code) {
-        return Problem.of(
-                code,
-                "large bodies and responses exceed this node's limit of %s bytes".formatted(budget.getLimitBytes()));
     }
 
     private static Problem describeOversizedBody() {

@@ -6,9 +6,18 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class BatchTest {
@@ -28,14 +37,88 @@ class BatchTest {
                 .isEqualTo(Map.of("results", List.of(Problem.of(ErrorCode.NO_QUORUM, "this node is stopping"))));
     }
 
+    @Test
+    void dropsTheAnswersOfABatchThatExceedsTheBudget() {
+        String answer = "x".repeat(15_000);
+        AtomicInteger readCount = new AtomicInteger();
+        Function<String, CompletableFuture<?>> read = _ -> {
+            readCount.incrementAndGet();
+            return CompletableFuture.completedFuture(answer);
+        };
+        BufferBudget budget = new BufferBudget(1 << 20, Duration.ZERO);
+
+        assertThat(createBatch(10_000).readEach(read, new ResultCharge(budget)).join())
+                .isEqualTo(budget.describeExhaustion(ErrorCode.OVERLOADED));
+        assertThat(readCount).hasValueLessThan(200);
+        assertThat(createBatch(10_000)
+                        .callForEach(read, new ResultCharge(budget))
+                        .join())
+                .isEqualTo(budget.describeExhaustion(ErrorCode.OUTCOME_UNKNOWN));
+        assertThat(budget.addBytes(0)).isZero();
+    }
+
+    @Test
+    void boundsTheReadsInFlightByTheSizeOfTheirAnswersAndKeepsTheirOrder() {
+        Deque<Runnable> completions = new ArrayDeque<>();
+        String padding = "x".repeat(15_000);
+        CompletableFuture<?> response = createBatch(1_000)
+                .readEach(
+                        element -> {
+                            CompletableFuture<String> answer = new CompletableFuture<>();
+                            completions.add(() -> answer.complete(element + padding));
+                            return answer;
+                        },
+                        createCharge(1 << 30));
+        while (!completions.isEmpty()) {
+            assertThat(completions).hasSizeLessThanOrEqualTo((1 << 20) / padding.length());
+            completions.removeLast().run();
+        }
+        assertThat(response.join())
+                .isEqualTo(Map.of(
+                        "results",
+                        IntStream.range(0, 1_000)
+                                .mapToObj(index -> index + padding)
+                                .toList()));
+    }
+
+    @Test
+    void completesAnEmptyBatchAndOneWhoseReadsAllFailAtOnce() {
+        for (int size : new int[] {0, 10_000}) {
+            assertThat(createBatch(size)
+                            .readEach(
+                                    _ -> CompletableFuture.failedFuture(
+                                            new VelocityException(ErrorCode.INVALID_INPUT, "refused")),
+                                    createCharge(1 << 20))
+                            .join())
+                    .isEqualTo(Map.of(
+                            "results", Collections.nCopies(size, Problem.of(ErrorCode.INVALID_INPUT, "refused"))));
+        }
+    }
+
+    private static ResultCharge createCharge(long limitBytes) {
+        return new ResultCharge(new BufferBudget(limitBytes, Duration.ZERO));
+    }
+
+    /** Each element is its index. */
+    private static Batch<String> createBatch(int size) {
+        return createBatch(IntStream.range(0, size).mapToObj(String::valueOf));
+    }
+
+    private static Batch<String> createBatch(Stream<String> elements) {
+        String json = elements.map("\"%s\""::formatted).collect(Collectors.joining(", ", "{\"events\": [", "]}"));
+        ByteWriter body = new ByteWriter().writeBytes(json.getBytes(StandardCharsets.UTF_8));
+        return new Batch<>(body, "events", reader -> reader.readString("result"));
+    }
+
     /** Each of {@code results} is {@code applied} or the name of an error code. */
     private static Object runBatch(String... results) {
-        String json = "{\"events\": [\"%s\"]}".formatted(String.join("\", \"", results));
-        ByteWriter body = new ByteWriter().writeBytes(json.getBytes(StandardCharsets.UTF_8));
-        return new Batch<>(body, "events", reader -> reader.readString("result"))
-                .callForEach(result -> result.equals("applied")
-                        ? CompletableFuture.completedFuture(result)
-                        : CompletableFuture.failedFuture(new VelocityException(ErrorCode.valueOf(result), "refused")))
+        return createBatch(Stream.of(results))
+                .callForEach(
+                        result -> result.equals("applied")
+                                ? CompletableFuture.completedFuture(result)
+                                : CompletableFuture.failedFuture(
+                                        new VelocityException(ErrorCode.valueOf(result), "refused")),
+                        createCharge(1 << 20))
                 .join();
     }
 }

@@ -1,0 +1,74 @@
+package com.nivaro.velocity.server.http;
+
+import com.nivaro.velocity.client.Aggregates;
+import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.DecisionResult;
+import com.nivaro.velocity.client.EventResult;
+import com.nivaro.velocity.client.ReadResult;
+import com.nivaro.velocity.client.StateResult;
+import com.nivaro.velocity.client.StoredEvent;
+import com.nivaro.velocity.protocol.ErrorCode;
+import java.util.Collection;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** One request's share of the {@link BufferBudget}, for the answers that it holds until its response is encoded. Thread-safe. */
+final class ResultCharge {
+    private static final int VALUE_BYTES = 16;
+
+    private final BufferBudget budget;
+    private long chargedBytes;
+    private boolean isReleased;
+
+    ResultCharge(BufferBudget budget) {
+        this.budget = budget;
+    }
+
+    /** Returns about the size of the values of {@code result}. */
+    static long estimateBytes(@Nullable Object result) {
+        return switch (result) {
+            case String text -> VALUE_BYTES + text.length();
+            case Map<?, ?> members -> sumBytes(members.values());
+            case Aggregates aggregates -> estimateBytes(aggregates.getValues());
+            case AppendResult append ->
+                estimateBytes(append.aggregates())
+                        + estimateBytes(append.included())
+                        + estimateBytes(append.decision());
+            case DecisionResult decision -> estimateBytes(decision.values()) + estimateBytes(decision.state());
+            case ReadResult read -> estimateBytes(read.aggregates()) + estimateBytes(read.sources());
+            case EventResult read -> estimateBytes(read.event());
+            case StoredEvent event -> estimateBytes(event.fields());
+            case StateResult read -> estimateBytes(read.state());
+            case null, default -> VALUE_BYTES;
+        };
+    }
+
+    /** Returns false, and releases the whole share, if the budget cannot hold {@code byteCount} more. */
+    synchronized boolean tryAddBytes(long byteCount) {
+        if (!isReleased) {
+            chargedBytes += byteCount;
+            if (budget.addBytes(byteCount) > budget.getResponseLimitBytes()) {
+                releaseBytes();
+            }
+        }
+        return !isReleased;
+    }
+
+    synchronized void releaseBytes() {
+        isReleased = true;
+        budget.addBytes(-chargedBytes);
+        chargedBytes = 0;
+    }
+
+    Problem describeRefusal(ErrorCode code) {
+        return budget.describeExhaustion(code);
+    }
+
+    private static long sumBytes(Collection<?> values) {
+        long byteCount = 0;
+        for (Object value : values) {
+            byteCount += estimateBytes(value);
+        }
+        return byteCount;
+    }
+}
