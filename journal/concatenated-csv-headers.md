@@ -11,6 +11,8 @@ was stored in clear as a merchant.
 without a header has. `HeaderMatcher` stops the import at a later line that consists of names, also if it continues a last line without a line break. It skips a header that
 differs only in case, quotes or a byte order mark. A later header that shares no name with the first cannot be told from an invalid row.
 
-**Tests.** `FileImporterTest.stopsAtAnotherHeaderAfterTheRowsAboveIt`, `refusesRowsAboveTheHeader` and `skipsTitlesAndEqualHeaders…`.
+A test of this fix found that names with digits, such as `DE42`, were taken for values. Only a leading digit now suggests a value, and names are always compared.
+
+**Tests.** `FileImporterTest.stopsAtAnotherHeaderWhoseNamesHaveDigits`, `stopsAtAnotherHeaderAfterTheRowsAboveIt`, `refusesRowsAboveTheHeader` and `skipsTitlesAndEqualHeaders…`.
 
 **Cost.** A file with a summary table above its header may be refused; the message names the line.

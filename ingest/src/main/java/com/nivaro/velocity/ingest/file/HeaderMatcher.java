@@ -1,5 +1,6 @@
 package com.nivaro.velocity.ingest.file;
 
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -9,6 +10,7 @@ import java.util.stream.IntStream;
 final class HeaderMatcher {
     private final List<String> headerNames;
     private final Set<String> knownNames;
+    private final BitSet firstCharacters = new BitSet();
 
     /** {@code sourceNames} are the names under which columns are read, whether or not {@code header} has them. */
     HeaderMatcher(CsvHeader header, List<String> sourceNames) {
@@ -16,6 +18,8 @@ final class HeaderMatcher {
         knownNames = new HashSet<>(headerNames);
         sourceNames.forEach(name -> knownNames.add(normalizeCell(name)));
         knownNames.remove("");
+        knownNames.forEach(name -> firstCharacters.set(name.charAt(0)));
+        "\"-".chars().forEach(firstCharacters::set);
     }
 
     boolean isSameHeader(List<String> cells) {
@@ -45,35 +49,30 @@ final class HeaderMatcher {
 
     /** A value can equal a name, as the country ID does. A row with a number therefore needs a majority of names. */
     private boolean isHeader(List<String> cells, int firstIndex) {
+        Set<String> names = new HashSet<>();
         int valueCount = 0;
-        int numberCount = 0;
+        boolean hasNumber = false;
         for (String cell : cells) {
             if (!cell.isEmpty()) {
                 valueCount++;
-                numberCount += hasDigit(cell) ? 1 : 0;
+                hasNumber |= Character.isDigit(cell.charAt(0));
+                // Most values are ruled out by their first character.
+                String name = firstCharacters.get(Character.toLowerCase(cell.charAt(0))) ? normalizeCell(cell) : "";
+                if (knownNames.contains(name)) {
+                    names.add(name);
+                }
             }
         }
-        if (2 * numberCount >= valueCount) {
-            return false;
+        if (hasNumber) {
+            return (names.size() >= 3 && 2 * names.size() > valueCount)
+                    || (valueCount > 1 && names.size() == valueCount);
         }
-        List<String> names = cells.stream().map(HeaderMatcher::normalizeCell).toList();
-        long knownCount = names.stream().distinct().filter(knownNames::contains).count();
-        if (numberCount > 0) {
-            return knownCount >= 3 && 2 * knownCount > valueCount;
-        }
-        return knownCount >= 2
-                || IntStream.range(0, Math.min(names.size(), headerNames.size() - firstIndex))
-                        .anyMatch(index -> !names.get(index).isEmpty()
-                                && names.get(index).equals(headerNames.get(firstIndex + index)));
-    }
-
-    private static boolean hasDigit(String cell) {
-        for (int index = 0; index < cell.length(); index++) {
-            if (Character.isDigit(cell.charAt(index))) {
-                return true;
-            }
-        }
-        return false;
+        return names.size() >= 2
+                || (cells.stream().allMatch(cell -> cell.chars().noneMatch(Character::isDigit))
+                        && IntStream.range(0, Math.min(cells.size(), headerNames.size() - firstIndex))
+                                .anyMatch(index -> names.contains(headerNames.get(firstIndex + index))
+                                        && normalizeCell(cells.get(index))
+                                                .equals(headerNames.get(firstIndex + index))));
     }
 
     /** After a byte order mark, the parser keeps the quotes of the first name. */

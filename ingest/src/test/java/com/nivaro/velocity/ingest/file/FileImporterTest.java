@@ -245,6 +245,19 @@ final class FileImporterTest implements FileImporter.Listener {
                 .hasMessageContaining("has the values of a row");
     }
 
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"DE37,DE2,DE42,DE4|DE37,DE42,DE2,DE4", "DE37,DE2,DE42,DE4|DE37,DE43,DE2,DE5", "37,2,42,4|37,42,2,4"
+            })
+    void stopsAtAnotherHeaderWhoseNamesHaveDigits(String firstHeader, String secondHeader) {
+        String[] names = firstHeader.split(",", -1);
+        sourceNames = Map.of("id", names[0], "card", names[1], "merchant", names[2], "amount", names[3]);
+        String csv = String.join("\n", firstHeader, "37,c,m,4", secondHeader, "b1,m,c,1");
+        assertThatThrownBy(() -> createImporter().importRows(openInput(csv)))
+                .hasMessageContainingAll("line 3 has a header that differs", "1 applied");
+    }
+
     @Test
     void skipsTitlesAndEqualHeadersButNoRowWithAColumnName() throws IOException {
         String titles = "Charges, by card,,\nAccount:,1234,,\nFrom:,2026-11-02,,\n";
