@@ -12,9 +12,11 @@ import org.junit.jupiter.api.Test;
 final class MultiRequestCallTest extends FakeClusterFixture {
     @Test
     void sendsTheDecisionOfACancelledFuture() throws Exception {
+        CompletableFuture<Boolean> isCancelled = new CompletableFuture<>();
         CompletableFuture<FakeRequest> binding = new CompletableFuture<>();
         CompletableFuture<FakeRequest> decision = new CompletableFuture<>();
         cluster.handler = request -> {
+            isCancelled.join();
             if (request.type() == FrameType.READ_BINDING) {
                 request.answerRead(writer -> writer.writeBoolean(false));
             } else {
@@ -23,6 +25,7 @@ final class MultiRequestCallTest extends FakeClusterFixture {
         };
         client.decideAsync(STREAM, DecisionRequest.of("decline", "k1", "4000").withEventId("e1"))
                 .cancel(false);
+        isCancelled.complete(true);
         binding.get().answer(writer -> writer.writeVarLong(1).writeVarLong(1));
         assertThat(decision.get().type()).isEqualTo(FrameType.DECIDE);
     }
