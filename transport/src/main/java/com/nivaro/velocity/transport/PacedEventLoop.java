@@ -41,10 +41,6 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
     private long deferralEndNanos;
     private boolean hasDeferredWrites;
 
-    public PacedEventLoop(ThreadFactory threadFactory, int maxWritesPerSecond, LongSupplier iteration) {
-        this(threadFactory, maxWritesPerSecond, System::nanoTime, iteration);
-    }
-
     /**
      * {@code clock} is a monotonic clock in nanoseconds, which also times the scheduled tasks. {@code iteration} returns
      * its next deadline on that scale, or the largest long.

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client.admin;
 
 import com.nivaro.velocity.client.internal.routing.ClientOptions;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -38,7 +39,7 @@ public record ClusterInitializer(ClientOptions options) {
 
     /** Asks the servers in turn until one answers, and returns whether the cluster was created by this call. */
     public boolean initializeCluster() throws InterruptedException {
-        long deadlineNanos = System.nanoTime() + options.timeout().toNanos();
+        long deadlineNanos = MonotonicClock.nanoTime() + options.timeout().toNanos();
         EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, options.threadFactory());
         try {
             for (int attempt = 0; ; attempt++) {
@@ -50,7 +51,7 @@ public record ClusterInitializer(ClientOptions options) {
                     if (!failure.isRetryable()) {
                         throw failure;
                     }
-                    if (System.nanoTime() - deadlineNanos >= 0) {
+                    if (MonotonicClock.nanoTime() - deadlineNanos >= 0) {
                         throw new VelocityException(
                                 ErrorCode.OUTCOME_UNKNOWN,
                                 "the initialization needs every configured node, and can be repeated safely: "

@@ -11,6 +11,7 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import com.nivaro.velocity.server.security.Caller;
+import com.nivaro.velocity.server.threads.ProcessPauses;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpRequest;
 import java.net.SocketAddress;
@@ -182,7 +183,8 @@ final class ApiHandler {
         String idempotencyKey = RequestTarget.decodeUtf8(keys.getFirst(), IDEMPOTENCY_KEY_HEADER);
         DecisionRequest request =
                 StrictJsonReader.parseBody(body, json -> RequestBodies.readDecision(json, decision, idempotencyKey));
-        DecisionRequest timedRequest = request.withTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS));
+        DecisionRequest timedRequest =
+                request.withTimeout(ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS)));
         if (IdempotencyKeys.isSingleHeaderValue(idempotencyKey)) {
             return client.decideAsync(stream, timedRequest);
         }
@@ -205,7 +207,7 @@ final class ApiHandler {
     /** The default timeout grows by one millisecond per event of a batch. */
     private static AppendOptions getAppendOptions(RequestTarget target, int batchSize) {
         return new AppendOptions(
-                target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize),
+                ProcessPauses.shortenTimeout(target.getTimeout(DEFAULT_TIMEOUT_MILLIS + batchSize)),
                 target.getValues("include"),
                 target.getBoolean("exclude_current"));
     }

@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.memory.NativeMemory;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.ShardStatus;
@@ -100,6 +101,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         loop = new PacedEventLoop(
                 new DefaultThreadFactory("metadata"),
                 MAX_WRITES_PER_SECOND,
+                MonotonicClock::nanoTime,
                 () -> FatalErrors.computeOrHalt(this::runIteration));
         log = wal.openShard(this::executeTask, () -> executeTask(() -> {}));
         links = new PeerLinks(SHARD_INDEX, context, loop, this::reportDisconnection);
@@ -119,7 +121,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
                     snapshot,
                     this,
                     new SecureRandom().nextLong(),
-                    System.nanoTime());
+                    MonotonicClock.nanoTime());
         });
     }
 
@@ -306,7 +308,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
             return new FrameHandler(channel, frames, MAX_FRAME_BYTES) {
                 @Override
                 public void receiveFrame(ByteReader frame) {
-                    getService().receiveFrame(nodeId, frame, System.nanoTime());
+                    getService().receiveFrame(nodeId, frame, MonotonicClock.nanoTime());
                 }
             };
         });
@@ -316,7 +318,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
         if (service == null || loop.isShuttingDown()) {
             return Long.MAX_VALUE;
         }
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         RaftReplica raft = service.getRaft();
         if (raft != null) {
             raft.onDurable(log.getDurableSequence());
@@ -342,7 +344,7 @@ public final class MetadataThread implements MetadataHost, AutoCloseable {
     }
 
     private void reportDisconnection(int nodeId) {
-        runWithRaft(raft -> raft.onPeerDisconnected(nodeId, System.nanoTime()));
+        runWithRaft(raft -> raft.onPeerDisconnected(nodeId, MonotonicClock.nanoTime()));
     }
 
     private void executeTask(Runnable task) {

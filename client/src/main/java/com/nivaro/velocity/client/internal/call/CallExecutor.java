@@ -10,6 +10,7 @@ import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.client.metrics.CallObserver;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -56,7 +57,7 @@ public final class CallExecutor {
             @Nullable Duration timeout,
             boolean isSingleRequest,
             Function<Call, CompletableFuture<T>> operation) {
-        long startNanos = System.nanoTime();
+        long startNanos = MonotonicClock.nanoTime();
         CallTimer timer = observer == null ? null : new CallTimer(observer, name, startNanos);
         CompletableFuture<T> future = startOperation(startNanos, timeout, isSingleRequest ? timer : null, operation);
         // A stage that the caller cancels or completes would never run its function, which may send a request.

@@ -2,6 +2,7 @@ package com.nivaro.velocity.client.internal.call;
 
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.SingleThreadEventExecutor;
@@ -70,7 +71,7 @@ final class StallWatchdog {
                         checkCount * CHECK_INTERVAL_MILLIS,
                         location);
             }
-            long nowNanos = System.nanoTime();
+            long nowNanos = MonotonicClock.nanoTime();
             unfinishedRequests
                     .get()
                     .filter(request -> nowNanos >= request.deadlineNanos && !request.isDone())

@@ -7,6 +7,7 @@ import com.nivaro.velocity.client.internal.routing.Dispatcher;
 import com.nivaro.velocity.client.internal.routing.InFlightLimit;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
@@ -53,7 +54,8 @@ public final class Submitter {
 
     public Submitter(ClientOptions options) {
         maxInFlight = options.maxInFlight();
-        eventLoop = new PacedEventLoop(options.threadFactory(), MAX_WRITES_PER_SECOND, this::sendRequests);
+        eventLoop = new PacedEventLoop(
+                options.threadFactory(), MAX_WRITES_PER_SECOND, MonotonicClock::nanoTime, this::sendRequests);
         dispatcher = new Dispatcher(eventLoop, options, inFlight);
         eventLoop.execute(dispatcher.getPool()::start);
         StallWatchdog.watchLoop(eventLoop, () -> Stream.concat(streamQueue(), dispatcher.streamRequests()));
@@ -170,7 +172,7 @@ public final class Submitter {
         }
         // A producer that saw the flag set has already added its request, so the loop below finds it.
         wakeUpRequested.set(false);
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         Request<?> request;
         int count = 0;
         for (; count < MAX_BATCH_SIZE && (request = queue.poll()) != null; count++) {

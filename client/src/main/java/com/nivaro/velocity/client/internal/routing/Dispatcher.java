@@ -5,6 +5,7 @@ import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.client.metrics.CallObserver;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.VelocityException;
@@ -40,7 +41,7 @@ public final class Dispatcher {
     private final SchemaConfirmer confirmer;
     private final InFlightLimit inFlight;
     private final @Nullable CallObserver observer;
-    private final RequestTable table = new RequestTable(System.nanoTime());
+    private final RequestTable table = new RequestTable(MonotonicClock.nanoTime());
     private final AttemptBudget hedgeBudget = new AttemptBudget(1_000);
     private final AttemptBudget overloadRetryBudget = new AttemptBudget(10_000);
     private @Nullable ScheduledFuture<?> timer;
@@ -111,7 +112,7 @@ public final class Dispatcher {
         } else if (getSchemaVersion() == request.refusedSchemaVersion) {
             failRequest(request, refusal);
         } else {
-            dispatch(request, System.nanoTime());
+            dispatch(request, MonotonicClock.nanoTime());
         }
     }
 
@@ -134,7 +135,7 @@ public final class Dispatcher {
         }
         PartitionOwner hint = new PartitionOwner(request.partition, response.readVarInt(), response.readVarLong());
         request.pendingMask &= ~(1 << index);
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         if (request.kind == Request.Kind.WRITE && refusal.getCode().isTransient()) {
             pool.getRoute(request.partition).recordWriteFailure(index, nowNanos);
         }
@@ -150,7 +151,7 @@ public final class Dispatcher {
     }
 
     void onDisconnected(Connection connection) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
             int index = request.findPendingIndex(connection);
             if (index != Request.NONE) {
@@ -169,7 +170,7 @@ public final class Dispatcher {
 
     /** Sends the writes that wait at a silent follower to their owners. */
     void onUnresponsive(Connection connection) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
             if ((request.kind == Request.Kind.WRITE || request.kind == Request.Kind.UNROUTED)
                     && request.findPendingIndex(connection) != Request.NONE) {
@@ -181,7 +182,7 @@ public final class Dispatcher {
     /** Sends the partition's writes to its new owner at once, as the previous one may never answer. Those that wait at
      * {@code forwarder} stay there, because it still answers them. */
     void onOwnerChanged(int partition, @Nullable Connection forwarder) {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
             if (request.kind == Request.Kind.WRITE
                     && request.partition == partition
@@ -194,7 +195,7 @@ public final class Dispatcher {
 
     /** Called when a connection becomes ready, or the map changes. */
     void dispatchWaitingRequests() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         table.forEach(request -> {
             if (request.pendingMask == 0 && !request.wasRefusedWith(ErrorCode.OVERLOADED)) {
                 dispatch(request, nowNanos);
@@ -418,7 +419,7 @@ public final class Dispatcher {
             pool.getRoute(request.partition).recordReadAnswer(request.readClass, request.firstCandidateIndex, index);
         }
         if (request.permit != null) {
-            request.permit.releaseAfterAnswer(System.nanoTime());
+            request.permit.releaseAfterAnswer(MonotonicClock.nanoTime());
         }
         removeRequest(request);
         request.completeWithAnswer(result);
@@ -426,7 +427,7 @@ public final class Dispatcher {
 
     private void failRequest(Request<?> request, VelocityException cause) {
         if (request.permit != null) {
-            long nowNanos = System.nanoTime();
+            long nowNanos = MonotonicClock.nanoTime();
             request.permit.releaseAfterFailure(nowNanos >= request.nodeDeadlineNanos, nowNanos);
         }
         removeRequest(request);
@@ -475,12 +476,13 @@ public final class Dispatcher {
                 timer.cancel(false);
             }
             timerNanos = wakeNanos;
-            timer = eventLoop.schedule(this::expireRequests, wakeNanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+            timer = eventLoop.schedule(
+                    this::expireRequests, wakeNanos - MonotonicClock.nanoTime(), TimeUnit.NANOSECONDS);
         }
     }
 
     private void expireRequests() {
-        long nowNanos = System.nanoTime();
+        long nowNanos = MonotonicClock.nanoTime();
         timer = null;
         timerNanos = Long.MIN_VALUE;
         try {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.client.internal.routing;
 import com.nivaro.velocity.client.internal.connection.Connection;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.Arrays;
@@ -26,7 +27,7 @@ public final class PartitionRoute {
     private Connection[] connections = {};
 
     private final int localIndex;
-    private final ForwardingRamp forwardingRamp = new ForwardingRamp(System.nanoTime());
+    private final ForwardingRamp forwardingRamp = new ForwardingRamp(MonotonicClock.nanoTime());
 
     /** By read class and replica: when to probe a lagging replica next. */
     private final long[] probeNanos = new long[READ_CLASS_COUNT * REPLICA_COUNT];
@@ -40,7 +41,7 @@ public final class PartitionRoute {
     PartitionRoute(int localIndex) {
         this.localIndex = localIndex;
         Arrays.fill(probeNanos, NOT_LAGGING);
-        Arrays.setAll(limits, index -> new ConcurrencyLimit(System.nanoTime()));
+        Arrays.setAll(limits, index -> new ConcurrencyLimit(MonotonicClock.nanoTime()));
     }
 
     /** Groups reads by what they wait for: a replica that is too slow for one class can still serve another. */
@@ -76,7 +77,7 @@ public final class PartitionRoute {
             int ownerNodeId = ownerIndex == Request.NONE ? NodeAddress.NO_NODE : connections[ownerIndex].getNodeId();
             if (connections.length > 0
                     && connections[localIndex].getNodeId() != newConnections[localIndex].getNodeId()) {
-                forwardingRamp.recordMove(System.nanoTime());
+                forwardingRamp.recordMove(MonotonicClock.nanoTime());
             }
             connections = newConnections;
             ownerIndex = findIndex(ownerNodeId);
@@ -181,17 +182,17 @@ public final class PartitionRoute {
     void recordReadAnswer(int readClass, int firstIndex, int answeringIndex) {
         probeNanos[readClass * REPLICA_COUNT + answeringIndex] = NOT_LAGGING;
         if (firstIndex != answeringIndex && !isLagging(readClass, firstIndex)) {
-            probeNanos[readClass * REPLICA_COUNT + firstIndex] = System.nanoTime() + LAG_PROBE_INTERVAL_NANOS;
+            probeNanos[readClass * REPLICA_COUNT + firstIndex] = MonotonicClock.nanoTime() + LAG_PROBE_INTERVAL_NANOS;
         }
     }
 
     /** A node that comes back is behind, and would hold more reads than the hedge budget can move away. */
     void recordDisconnection(Connection connection) {
         int index = Arrays.asList(connections).indexOf(connection);
-        recordWriteFailure(index, System.nanoTime());
+        recordWriteFailure(index, MonotonicClock.nanoTime());
         if (index >= 0 && index < REPLICA_COUNT) {
             for (int readClass = 0; readClass < READ_CLASS_COUNT; readClass++) {
-                probeNanos[readClass * REPLICA_COUNT + index] = System.nanoTime();
+                probeNanos[readClass * REPLICA_COUNT + index] = MonotonicClock.nanoTime();
             }
         }
     }

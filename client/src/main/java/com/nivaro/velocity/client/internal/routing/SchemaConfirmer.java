@@ -3,6 +3,7 @@ package com.nivaro.velocity.client.internal.routing;
 import static com.nivaro.velocity.protocol.ClusterLayout.METADATA_PARTITION;
 
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -51,7 +52,7 @@ final class SchemaConfirmer {
         }
         List<Request<?>> requests = waitingRequests;
         waitingRequests = new ArrayList<>();
-        long deadlineNanos = System.nanoTime() + ROUND_TIMEOUT_NANOS;
+        long deadlineNanos = MonotonicClock.nanoTime() + ROUND_TIMEOUT_NANOS;
         sendPing(Request.Kind.READ, METADATA_PARTITION, NodeAddress.NO_NODE, deadlineNanos)
                 .exceptionallyCompose(failure ->
                         failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_INPUT
@@ -109,7 +110,7 @@ final class SchemaConfirmer {
         ping.pinnedNodeId = nodeId;
         ping.shardIndex = 0;
         ping.isCountedInFlight = false;
-        dispatcher.addRequest(ping, System.nanoTime());
+        dispatcher.addRequest(ping, MonotonicClock.nanoTime());
         return ping;
     }
 }
