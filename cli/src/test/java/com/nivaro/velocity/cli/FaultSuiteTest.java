@@ -2,18 +2,56 @@ package com.nivaro.velocity.cli;
 
 import static com.nivaro.velocity.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.nivaro.velocity.testkit.faults.FaultKind;
+import com.nivaro.velocity.testkit.lab.ZoneLab;
 import java.nio.file.Path;
+import java.util.concurrent.ExecutionException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import tools.jackson.databind.JsonNode;
 
-/** A short run of the fault suite. Without a zone lab it has no network faults. */
+/** Short runs of the fault suite. Without a zone lab they have no network faults. */
 @Tag("extended")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FaultSuiteTest {
+    private static FaultGroupRuns groupRuns;
+
     @TempDir
     Path directory;
+
+    @BeforeAll
+    static void startGroupRuns(@TempDir Path groupDirectory) {
+        groupRuns = new FaultGroupRuns(groupDirectory);
+        if (ZoneLab.isRoot()) {
+            groupRuns.startInBackground();
+        }
+    }
+
+    @AfterAll
+    static void stopGroupRuns() {
+        groupRuns.close();
+    }
+
+    /** Comes last, so that its runs overlap with the other tests. */
+    @Order(Order.DEFAULT + 1)
+    @ParameterizedTest
+    @EnumSource
+    void injectsEachKindOfFaultWithoutAViolation(FaultKind kind) throws InterruptedException, ExecutionException {
+        assumeTrue(ZoneLab.isRoot(), "the zone lab needs root");
+        JsonNode report = groupRuns.awaitResult(kind).getJson();
+        assertThat(report.at("/passed").asBoolean()).isTrue();
+        assertThat(report.at("/count_by_fault/" + kind.getName()).asLong()).isOne();
+    }
 
     @Test
     void answersCorrectlyAndRecoversUnderSeededFaults() {
@@ -39,6 +77,14 @@ class FaultSuiteTest {
         assertThat(report.at("/faults").findValuesAsString("name"))
                 .contains("schema-backfill", "restore", "drain-node");
         assertThat(directory).isEmptyDirectory();
+    }
+
+    @Test
+    void failsIfARequestedFaultDoesNotHit() {
+        CommandResult result = runFaultTest("--rate 100 --duration 1s --warmup 0s --set ramp_up=1s"
+                + " --set connection_count=3 --shards 1 --loopback --faults empty-replica-set");
+        assertThat(result.exitStatus()).isNotZero();
+        assertThat(result.output()).contains("the requested fault empty-replica-set missed");
     }
 
     @Test

@@ -45,6 +45,12 @@ public final class FaultTestCommand implements Callable<Integer> {
             description = "The operations that overlap with the faults (default: all, or none with --faults).")
     private List<String> operationNames = new ArrayList<>();
 
+    @Option(
+            names = "--rounds",
+            paramLabel = "N",
+            description = "End once each fault has hit N times, if that is before --duration.")
+    private int roundCount = FaultSuite.UNLIMITED_ROUND_COUNT;
+
     @Mixin
     private WorkloadOptions workloadOptions = new WorkloadOptions();
 
@@ -62,6 +68,9 @@ public final class FaultTestCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws InterruptedException, IOException {
+        if (roundCount < 1) {
+            throw new IllegalArgumentException("rounds=%s is below 1".formatted(roundCount));
+        }
         workloadOptions.addDefault("exclude_current_share", "0.25");
         Workload workload = workloadOptions.loadWorkload(rate);
         List<FaultKind> kinds = faultNames.stream().map(FaultKind::parseName).toList();
@@ -80,8 +89,8 @@ public final class FaultTestCommand implements Callable<Integer> {
             progress.printf(
                     "Seed %s, %s authorizations/s for %s s; %s%n",
                     workload.seed(), rate, workload.duration().toSeconds(), temporaryCluster.describeNetwork());
-            FaultReport report =
-                    FaultSuite.runSuite(cluster, workload, kinds, operationKinds, toolCpus.senders(), progress);
+            FaultReport report = FaultSuite.runSuite(
+                    cluster, workload, kinds, operationKinds, roundCount, toolCpus.senders(), progress);
             System.out.print(isJson ? report.toJson() + "\n" : "\n" + report.formatSummary());
             if (!report.passed()) {
                 progress.println("The nodes' logs are in " + temporaryCluster.copyLogs());

@@ -2,11 +2,15 @@ package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.testkit.os.Directories;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
@@ -16,7 +20,7 @@ final class DiskFaults {
             Pattern.compile("partition-\\d+/(manifest|store-\\d+/window-\\d+)");
     private static final long BLOCK_BITS = 4096 * Byte.SIZE;
     private static final int MAX_DAMAGED_BLOCK_COUNT = 20_000;
-    private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(5);
+    private static final long MIN_SCRUB_BYTES_PER_SECOND = 4L << 20;
 
     private DiskFaults() {}
 
@@ -87,10 +91,7 @@ final class DiskFaults {
         return Injection.createHit(name + ", 1 bit");
     }
 
-    /**
-     * A node finds damage in a data block only when it reads that block. Damage that it has not found is undone, because
-     * with the next fault two disks would be damaged at once.
-     */
+    /** Waits until the node has replaced the damaged file. If no request reads the damage, the scrub must find it. */
     private static String damageRecordFile(FaultTarget target, Path file, FileChannel channel) throws IOException {
         NodeSupervisor supervisor = target.supervisor();
         long blockCount = Math.clamp(channel.size() * Byte.SIZE / BLOCK_BITS, 1, MAX_DAMAGED_BLOCK_COUNT);
@@ -98,24 +99,30 @@ final class DiskFaults {
         long[] bitIndexes = LongStream.range(0, blockCount)
                 .map(block -> block * BLOCK_BITS + target.random().nextLong(blockBits))
                 .toArray();
-        flipBits(channel, bitIndexes);
-        supervisor.startNode(target.getNodeId());
-        target.probe().waitUntilRecovered();
-        if (Files.exists(file)) {
-            target.probe().waitForOwnership(target.getNodeId());
-        }
-        boolean isFound = supervisor.superviseUntil(DETECTION_TIMEOUT, () -> !Files.exists(file));
-        if (!isFound) {
-            flipBits(channel, bitIndexes);
-            // Damage of a filter is reported only after the next checkpoint.
-            target.probe().writeCheckpoint();
-        }
-        return "%s bits, %s".formatted(bitIndexes.length, isFound ? "file replaced" : "never read and undone");
-    }
-
-    private static void flipBits(FileChannel channel, long[] bitIndexes) throws IOException {
         for (long bitIndex : bitIndexes) {
             DataFiles.flipBit(channel, bitIndex);
+        }
+        // The open channel keeps the inode from being reused by a new file of the same name.
+        Optional<Object> damagedFileKey = findFileKey(file);
+        supervisor.startNode(target.getNodeId());
+        Duration timeout = target.probe()
+                .getRecoveryTimeout()
+                .plusSeconds(2 * Directories.getTreeBytes(target.getDataDirectory()) / MIN_SCRUB_BYTES_PER_SECOND);
+        if (!supervisor.superviseUntil(timeout, () -> !findFileKey(file).equals(damagedFileKey))) {
+            throw new IllegalStateException(
+                    "the damaged file %s has not been replaced after %s s".formatted(file, timeout.toSeconds()));
+        }
+        return "%s bits, file replaced".formatted(bitIndexes.length);
+    }
+
+    private static Optional<Object> findFileKey(Path file) {
+        try {
+            return Optional.of(
+                    Files.readAttributes(file, BasicFileAttributes.class).fileKey());
+        } catch (NoSuchFileException _) {
+            return Optional.empty();
+        } catch (IOException exception) {
+            throw new UncheckedIOException(exception);
         }
     }
 }

@@ -61,6 +61,10 @@ public enum FaultKind {
         return EnumSet.range(LOST_BACKFILL, EMPTY_REPLICA_SET).contains(this);
     }
 
+    boolean stopsMajority() {
+        return EnumSet.range(CLEAN_REBOOT_DURING_OUTAGE, KILL_ALL).contains(this) || this == KILL_DURING_TRANSFER;
+    }
+
     boolean changesNodes() {
         return this == CUT_DURING_MOVE
                 || EnumSet.range(REPLACE_DEAD_NODE, PAUSE_DURING_MOVE).contains(this);

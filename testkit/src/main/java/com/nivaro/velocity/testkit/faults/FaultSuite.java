@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * {@link DataLossFaults} follow once, after the audit.
  */
 public final class FaultSuite {
+    public static final int UNLIMITED_ROUND_COUNT = Integer.MAX_VALUE;
+
     /** Lets delayed requests complete, so that they count for the fault that delayed them. */
     private static final Duration SETTLING_TIME = Duration.ofSeconds(1);
 
@@ -41,11 +43,15 @@ public final class FaultSuite {
 
     private static final long MIN_WAL_BYTES = 128L << 20;
 
+    /** Limits the injections of a fault that misses its precondition. A fault that fails is never repeated. */
+    private static final int MAX_ATTEMPT_COUNT = 10;
+
     private final NodeSupervisor supervisor;
     private final ClusterProbe probe;
     private final Workload workload;
     private final List<FaultKind> kinds;
     private final List<OperationKind> operationKinds;
+    private final int roundCount;
     private final Operator operator;
     private final PrintStream progress;
     private final List<Fault> faults = new ArrayList<>();
@@ -56,12 +62,14 @@ public final class FaultSuite {
             Workload workload,
             List<FaultKind> kinds,
             List<OperationKind> operationKinds,
+            int roundCount,
             PrintStream progress) {
         this.supervisor = supervisor;
         this.probe = probe;
         this.workload = workload;
         this.kinds = kinds;
         this.operationKinds = operationKinds;
+        this.roundCount = roundCount;
         this.progress = progress;
         operator = new Operator(
                 operationKinds,
@@ -70,16 +78,20 @@ public final class FaultSuite {
                 workload.rate());
     }
 
-    /** Returns the nodes' settings. A short log bounds disk use, and makes lagging nodes copy checkpoints. */
+    /**
+     * Returns the nodes' settings. A short log bounds disk use, and makes lagging nodes copy checkpoints. The scrub finds the
+     * damage that no request reads.
+     */
     public static Map<String, String> createNodeSettings(Workload workload) {
         long walBytes = Math.max(MIN_WAL_BYTES, Math.round(workload.rate()) * WAL_BYTES_PER_RATE);
-        return Map.of("wal_size_limit", (walBytes >> 20) + "MiB");
+        return Map.of("wal_size_limit", (walBytes >> 20) + "MiB", "scrub_interval", "10s");
     }
 
     /**
      * Runs the suite on a new cluster that serves. The workload's seed also selects the faults.
      *
-     * @param requestedKinds empty for all that the cluster's network allows
+     * @param requestedKinds empty for all that the cluster's network allows; otherwise each must hit at least once
+     * @param roundCount ends the traffic after this many rounds, if the workload's duration has not ended it
      * @param progress receives one line per fault
      */
     public static FaultReport runSuite(
@@ -87,6 +99,7 @@ public final class FaultSuite {
             Workload workload,
             List<FaultKind> requestedKinds,
             List<OperationKind> operationKinds,
+            int roundCount,
             CpuSet senderCpus,
             PrintStream progress)
             throws InterruptedException, IOException {
@@ -96,8 +109,8 @@ public final class FaultSuite {
         Supplier<LoadRun> loadStarter = () ->
                 LoadRun.start(workload, cluster.createLoadOptions(loadProgress).withSenderCpus(senderCpus));
         try (ClusterProbe probe = new ClusterProbe(supervisor)) {
-            return new FaultSuite(supervisor, probe, workload, kinds, operationKinds, progress)
-                    .runFaultsAndAudit(loadStarter);
+            return new FaultSuite(supervisor, probe, workload, kinds, operationKinds, roundCount, progress)
+                    .runFaultsAndAudit(loadStarter, requestedKinds);
         }
     }
 
@@ -114,7 +127,8 @@ public final class FaultSuite {
                 : requestedKinds;
     }
 
-    private FaultReport runFaultsAndAudit(Supplier<LoadRun> loadStarter) throws InterruptedException, IOException {
+    private FaultReport runFaultsAndAudit(Supplier<LoadRun> loadStarter, List<FaultKind> requiredKinds)
+            throws InterruptedException, IOException {
         LoadReport load = null;
         try {
             long startNanos;
@@ -128,6 +142,7 @@ public final class FaultSuite {
             probe.waitUntilOwnershipIsEven();
             injectDataLosses(loadStarter, startNanos);
             supervisor.requireNoDivergence();
+            requiredKinds.forEach(this::requireHit);
             return createReport(null, load);
         } catch (IllegalStateException | VelocityException failure) {
             return createReport(String.valueOf(failure.getMessage()), load);
@@ -138,15 +153,41 @@ public final class FaultSuite {
         List<FaultKind> losslessKinds = listLosslessKinds();
         SplittableRandom random = new SplittableRandom(workload.seed());
         List<FaultKind> round = new ArrayList<>();
+        long remainingFaultCount = (long) roundCount * losslessKinds.size();
         probe.waitUntilRecovered();
         progress.println(FaultReport.TABLE_HEADER);
-        while (!losslessKinds.isEmpty()
-                && System.nanoTime() - startNanos < workload.duration().toNanos()) {
+        for (; remainingFaultCount > 0 && hasTimeLeft(startNanos); remainingFaultCount--) {
             if (round.isEmpty()) {
                 round.addAll(losslessKinds);
                 Collections.shuffle(round, random);
             }
-            addFault(runFault(round.removeFirst(), random.split(), run, getSecondsSince(startNanos)));
+            runFaultUntilHit(round.removeFirst(), random.split(), run, startNanos);
+        }
+        if (remainingFaultCount == 0 && roundCount != UNLIMITED_ROUND_COUNT) {
+            run.stopTraffic();
+        }
+    }
+
+    private boolean hasTimeLeft(long startNanos) {
+        return System.nanoTime() - startNanos < workload.duration().toNanos();
+    }
+
+    private void runFaultUntilHit(FaultKind kind, SplittableRandom random, LoadRun run, long startNanos)
+            throws IOException, InterruptedException {
+        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+            addFault(runFault(kind, random, run, getSecondsSince(startNanos)));
+            if (!faults.getLast().missed() || !hasTimeLeft(startNanos)) {
+                return;
+            }
+        }
+        throw new IllegalStateException("%s failed to hit %s times in a row, last with '%s'"
+                .formatted(kind.getName(), MAX_ATTEMPT_COUNT, faults.getLast().description()));
+    }
+
+    private void requireHit(FaultKind kind) {
+        if (faults.stream().noneMatch(fault -> fault.name().equals(kind.getName()) && !fault.missed())) {
+            throw new IllegalStateException(
+                    "the requested fault %s missed, or did not start within the duration".formatted(kind.getName()));
         }
     }
 
@@ -237,6 +278,8 @@ public final class FaultSuite {
             long settledNanos = System.nanoTime();
             probe.waitUntilRecovered();
             probe.waitUntilOwnershipIsRestored(Duration.ofNanos(System.nanoTime() - settledNanos));
+            LoadInterval effect = run.finishInterval();
+            checkEffect(kind, effect, run);
             return new Fault(
                     startSecond,
                     kind.getName(),
@@ -246,12 +289,22 @@ public final class FaultSuite {
                     injection.isMissed(),
                     recoverySeconds,
                     evenOwnershipSeconds,
-                    run.finishInterval(),
+                    effect,
                     results);
         } catch (IllegalStateException | VelocityException failure) {
             throw createFailure(
                     kind, target, startSecond, "%s, with %s".formatted(description, operations.getNames()), failure);
         }
+    }
+
+    private void checkEffect(FaultKind kind, LoadInterval effect, LoadRun run) {
+        ServiceLimits.checkGap(
+                kind, effect, supervisor.getCluster().getState().plan().cpusPerNode() > 0);
+        Supplier<LoadInterval> nextInterval = () -> {
+            supervisor.superviseFor(SETTLING_TIME);
+            return run.finishInterval();
+        };
+        ServiceLimits.waitUntilErrorsEnd(effect, nextInterval, probe.getRecoveryTimeout());
     }
 
     private static IllegalStateException createFailure(

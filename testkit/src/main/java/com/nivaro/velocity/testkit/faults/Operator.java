@@ -82,12 +82,13 @@ final class Operator {
         };
     }
 
-    /** Returns those of the last two versions before the latest that differ from it, and that a rollback reproduces. */
+    /** Returns those of the last two versions before the latest that still have their text, and that a rollback does not ignore. */
     private static List<Integer> listRollbackVersions(FaultTarget target) {
         List<String> texts = target.probe().getSchemaTexts();
-        return IntStream.range(Math.max(2, texts.size() - 2), texts.size())
-                .filter(version -> !texts.get(version - 1).equals(texts.getLast()))
-                .filter(version -> SchemaSequence.canRestoreText(texts.get(version - 1), texts.getLast()))
+        return IntStream.range(Math.max(1, texts.size() - 2), texts.size())
+                .filter(version -> !texts.get(version - 1).isEmpty())
+                .filter(version ->
+                        !RollbackModel.isRollbackResult(texts.getLast(), texts.get(version - 1), texts.getLast()))
                 .boxed()
                 .toList();
     }

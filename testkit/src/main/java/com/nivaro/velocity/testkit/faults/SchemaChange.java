@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import tools.jackson.databind.JsonNode;
 
 /** Runs {@code schema apply} or {@code schema rollback}, and repeats it once if a fault makes it fail. */
@@ -14,16 +15,17 @@ final class SchemaChange implements Operation {
     private final NodeSupervisor supervisor;
     private final ClusterProbe probe;
     private final Object[] arguments;
-    private final String expectedText;
+    private final Predicate<String> isExpectedText;
     private final boolean backfills;
     private final int previousVersion;
     private final OperatorCommand command;
 
-    private SchemaChange(FaultTarget target, String expectedText, boolean backfills, List<Object> arguments)
+    private SchemaChange(
+            FaultTarget target, Predicate<String> isExpectedText, boolean backfills, List<Object> arguments)
             throws IOException {
         supervisor = target.supervisor();
         probe = target.probe();
-        this.expectedText = expectedText;
+        this.isExpectedText = isExpectedText;
         this.backfills = backfills;
         List<Object> allArguments = new ArrayList<>(arguments);
         allArguments.addAll(List.of("--directory", target.getCluster().getDirectory()));
@@ -36,16 +38,17 @@ final class SchemaChange implements Operation {
         Path file = Files.writeString(target.getCluster().getDirectory().resolve("next-schema.yaml"), schemaText);
         return new SchemaChange(
                 target,
-                schemaText,
+                schemaText::equals,
                 backfills,
                 backfills ? List.of("schema", "apply", file, "--backfill") : List.of("schema", "apply", file));
     }
 
     /** Names the version, because a rollback to the previous one cannot be repeated. */
     static SchemaChange startRollback(FaultTarget target, int version) throws IOException {
+        List<String> texts = target.probe().getSchemaTexts();
         return new SchemaChange(
                 target,
-                target.probe().getSchemaTexts().get(version - 1),
+                text -> RollbackModel.isRollbackResult(text, texts.get(version - 1), texts.getLast()),
                 /* backfills= */ true,
                 List.of("schema", "rollback", "--schema-version", version));
     }
@@ -83,7 +86,7 @@ final class SchemaChange implements Operation {
             throw new IllegalStateException("the backfill has left incomplete aggregates: " + result);
         }
         List<String> texts = probe.getSchemaTexts();
-        if (!texts.getLast().equals(expectedText) || texts.size() > previousVersion + 1) {
+        if (!isExpectedText.test(texts.getLast()) || texts.size() > previousVersion + 1) {
             throw new IllegalStateException("after version %s and the result %s, the latest is version %s:%n%s"
                     .formatted(previousVersion, result, texts.size(), texts.getLast()));
         }

@@ -36,11 +36,6 @@ final class SchemaSequence {
         return schemaCount == 1 ? addDeclaration(text, "decisions", DECISION) : addDeclaration(text, "aggregates", KEY);
     }
 
-    /** A rollback keeps the added field. A version that a data loss has added before the sequence's first lacks it. */
-    static boolean canRestoreText(String earlierText, String latestText) {
-        return !earlierText.isEmpty() && (earlierText.contains(FIELD) || !latestText.contains(FIELD));
-    }
-
     /** Inserts a line with the indentation of the first member of {@code section}. */
     private static String addDeclaration(String text, String section, String declaration) {
         return text.replaceFirst("(?m)^ *%s:\\n( +)".formatted(section), "$0%s\n$1".formatted(declaration));

@@ -1,0 +1,29 @@
+package com.nivaro.velocity.testkit.faults;
+
+import tools.jackson.databind.JsonNode;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** The expected result of a rollback among the suite's schemas: the earlier one, with the latest fields and streams. */
+final class RollbackModel {
+    private RollbackModel() {}
+
+    /** Returns whether {@code text} is the result of a rollback from {@code latestText} to {@code earlierText}. */
+    static boolean isRollbackResult(String text, String earlierText, String latestText) {
+        JsonNode expected = parseSchema(earlierText);
+        parseSchema(latestText).get("streams").forEachEntry((name, latestStream) -> {
+            if (expected.get("streams").has(name)) {
+                expected.get("streams").withObjectProperty(name).set("fields", latestStream.get("fields"));
+            } else {
+                expected.withObjectProperty("streams").set(name, latestStream);
+            }
+        });
+        // A rollback rewrites the text only if it must keep something.
+        return expected.equals(parseSchema(earlierText))
+                ? text.equals(earlierText)
+                : parseSchema(text).equals(expected);
+    }
+
+    private static JsonNode parseSchema(String text) {
+        return YAMLMapper.shared().readTree(text);
+    }
+}

@@ -1,0 +1,41 @@
+package com.nivaro.velocity.testkit.faults;
+
+import com.nivaro.velocity.testkit.report.LoadInterval;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Limits the effect of a fault on the traffic. Each check throws {@link IllegalStateException} on a violation. */
+final class ServiceLimits {
+    private static final Duration MAX_PINNED_GAP = Duration.ofMillis(500);
+
+    /** Nodes that share their CPUs can be descheduled for seconds, so this limit detects only a hang. */
+    private static final Duration MAX_UNPINNED_GAP = Duration.ofSeconds(20);
+
+    private static final Duration MAJORITY_RESTART_TIME = Duration.ofSeconds(30);
+
+    private ServiceLimits() {}
+
+    static void checkGap(FaultKind kind, LoadInterval effect, boolean areNodesPinned) {
+        Duration maxGap = (areNodesPinned ? MAX_PINNED_GAP : MAX_UNPINNED_GAP)
+                .plus(kind.stopsMajority() ? MAJORITY_RESTART_TIME : Duration.ZERO);
+        if (effect.longestGapMs() > maxGap.toMillis()) {
+            throw new IllegalStateException("a partition acknowledged no authorization for %s ms; the limit is %s ms"
+                    .formatted(Math.round(effect.longestGapMs()), maxGap.toMillis()));
+        }
+    }
+
+    /**
+     * Waits for an interval without a failed request.
+     *
+     * @param nextInterval blocks for one further interval of traffic, and returns it
+     */
+    static void waitUntilErrorsEnd(LoadInterval effect, Supplier<LoadInterval> nextInterval, Duration timeout) {
+        long startNanos = System.nanoTime();
+        for (LoadInterval interval = effect; interval.errorCount() > 0; interval = nextInterval.get()) {
+            if (System.nanoTime() - startNanos > timeout.toNanos()) {
+                throw new IllegalStateException(
+                        "requests still fail %s s after the recovery: %s".formatted(timeout.toSeconds(), interval));
+            }
+        }
+    }
+}
