@@ -40,7 +40,7 @@ class SchemaChangePropertyTest {
     /** Makes a batch of a backfill end after a few events. */
     private static final String PADDING = "p".repeat(15_000);
 
-    @Property(tries = 6, seed = "20270108", shrinking = ShrinkingMode.OFF)
+    @Property(tries = 10, seed = "20270108", shrinking = ShrinkingMode.OFF)
     void completeValuesMatchTheModel(@ForAll long seed) {
         Scenario scenario = new Scenario(seed);
         try {

@@ -161,7 +161,10 @@ final class FaultInjector {
                 yield () -> {};
             }
             case RETURN_TO_PREVIOUS_MACHINE -> {
-                rebootFaults.moveAndReturn(node, peers.getFirst(), peers.getLast());
+                // At the first level the peers exchange no disk generations, without which this fault loses writes.
+                if (cluster.getFeatureActivation().isActiveOnAllNodes()) {
+                    rebootFaults.moveAndReturn(node, peers.getFirst(), peers.getLast());
+                }
                 yield () -> {};
             }
             case DAMAGED_CHECKPOINTS -> {

@@ -79,7 +79,7 @@ final class Simulation implements AutoCloseable {
         }
         trace.accept(settings.toString());
         try (Simulation simulation = new Simulation(settings, random)) {
-            return simulation.runWithFaults(hasMoves, hasSchemaChanges, trace);
+            return simulation.runWithFaults(seed, hasMoves, hasSchemaChanges, trace);
         } catch (InvariantViolation violation) {
             throw violation;
         } catch (RuntimeException exception) {
@@ -167,13 +167,17 @@ final class Simulation implements AutoCloseable {
         }
     }
 
-    private Result runWithFaults(boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
+    private Result runWithFaults(long seed, boolean hasMoves, boolean hasSchemaChanges, Consumer<String> trace) {
         Consumer<String> timedTrace = line -> trace.accept(scheduler.getNowNanos() / MILLISECOND + " ms: " + line);
         FaultInjector faults = new FaultInjector(cluster, workload, random.split(), timedTrace);
         cluster.getNodes().forEach(node -> scheduler.schedule(random.nextLong(20 * MILLISECOND), node::start));
         // A few long runs with rare faults reach what needs a lasting owner, such as the comparison of digests.
         boolean isLong = random.nextInt(50) == 0;
         long durationNanos = (isLong ? 14_000 : 2_500) * MILLISECOND;
+        if (seed % 5 == 3) {
+            // Its own generator leaves the seed's other choices as they are.
+            cluster.getFeatureActivation().delayActivation(new SplittableRandom(~seed), durationNanos);
+        }
         clients.setDelayProbability(0.03);
         workload.scheduleOperations(100, durationNanos);
         for (int count = isLong ? 2 : 2 + random.nextInt(14); count > 0; count--) {

@@ -3,10 +3,12 @@ package com.nivaro.velocity.simulator;
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.engine.context.PeerMessageType;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Appended;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +142,31 @@ class DeltaSubscriptionTest {
             ReadAggregates merchantRead = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
             assertThat(scenario.read(merchantRead, 2).position().epoch()).isEqualTo(epoch);
         }
+    }
+
+    @Test
+    void sendsNoStatementsFromTheExpiryOfASubscriptionUntilItsRenewal() {
+        try (Scenario scenario = createScenarioWithSourceOnNodes4To6()) {
+            scenario.network.cutLink(2, 5);
+            scenario.runForMillis(100);
+            assertThat(countStatementsAfterAppend(scenario)).isPositive();
+            scenario.runForMillis(200);
+            assertThat(countStatementsAfterAppend(scenario)).isZero();
+
+            scenario.network.healAllNodes();
+            scenario.runForMillis(2_000);
+            assertThat(countStatementsAfterAppend(scenario)).isPositive();
+            assertThat(readLocalTotals(scenario)).endsWith(3L, 15L);
+        }
+    }
+
+    /** Returns the number of messages with statements that one append makes node 5 send to node 2. */
+    private static int countStatementsAfterAppend(Scenario scenario) {
+        int previousCount = scenario.network.countMessages(5, 2, PeerMessageType.STATEMENTS);
+        assertThat(scenario.sendOnce(scenario.createCharge(5), scenario.getOwnerId(0)))
+                .isInstanceOf(Appended.class);
+        scenario.runForMillis(20);
+        return scenario.network.countMessages(5, 2, PeerMessageType.STATEMENTS) - previousCount;
     }
 
     static Scenario createScenarioWithSourceOnNodes4To6() {

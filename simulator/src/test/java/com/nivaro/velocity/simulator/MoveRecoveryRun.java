@@ -131,10 +131,6 @@ final class MoveRecoveryRun implements AutoCloseable {
         // The nodes count as dead by the time that an operator has reacted.
         simulation.scheduler.runFor(1100 * MILLISECOND);
         submitCommand(new MetadataCommand.Rebalance(newNodes, drainedIds));
-        for (int attempt = 0; attempt < 3 && !waitForMoves(); attempt++) {
-            cluster.countEvent("replans");
-            submitCommand(new MetadataCommand.Rebalance(List.of(), List.of()));
-        }
         assertThat(waitForMoves()).as("every move is complete").isTrue();
         submitCommand(new MetadataCommand.RemoveNodes(drainedIds));
     }

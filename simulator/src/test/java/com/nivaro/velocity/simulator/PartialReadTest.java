@@ -1,17 +1,21 @@
 package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.DeltaSubscriptionTest.createScenarioWithSourceOnNodes4To6;
+import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
+import com.nivaro.velocity.simulator.history.Exchange;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
 import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
 import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -59,6 +63,45 @@ class PartialReadTest {
         assertThat(scenario.sendOnce(
                         new ReadAggregates(true, scenario.findKey(1), new Bounds(maxStalenessMillis, List.of())), 2))
                 .isInstanceOf(Refusal.class);
+    }
+
+    /** The checker accepts any partial answer that is labelled correctly, so it cannot tell a needless one. */
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void givesNoPartialAnswerUnderRandomTrafficBeforeOrAfterAnOutage(long seed) {
+        ClusterSettings settings =
+                ClusterSettings.createRandom(new SplittableRandom(seed)).withNodeCounts(6, 6);
+        try (Scenario scenario = new Scenario(settings, _ -> {})) {
+            assertNoPartialAnswer(scenario);
+            List<SimulatedNode> stoppedNodes = scenario.cluster.listHolders(0);
+            stoppedNodes.forEach(SimulatedNode::kill);
+            scenario.runForMillis(1_000);
+            stoppedNodes.forEach(SimulatedNode::start);
+            scenario.simulation.waitUntil("every node serves", scenario.cluster::isServing);
+            assertNoPartialAnswer(scenario);
+        }
+    }
+
+    private static void assertNoPartialAnswer(Scenario scenario) {
+        scenario.runForMillis(500);
+        List<Exchange> exchanges = scenario.simulation.clients.getHistory().getExchanges();
+        int firstIndex = exchanges.size();
+        scenario.simulation.workload.scheduleOperations(200, 1_000 * MILLISECOND);
+        scenario.runForMillis(1_500);
+        assertThat(exchanges.subList(firstIndex, exchanges.size()).stream()
+                        .filter(exchange -> exchange.operation() instanceof ReadAggregates read
+                                && read.isMerchant()
+                                && read.bounds().allowsPartial()
+                                && scenario.simulation
+                                        .clients
+                                        .listHolders(read)
+                                        .contains(scenario.cluster.getNode(exchange.nodeId())))
+                        .map(Exchange::response))
+                .isNotEmpty()
+                .allSatisfy(response -> assertThat(response)
+                        .isInstanceOfSatisfying(
+                                Aggregates.class,
+                                answer -> assertThat(answer.missingSources()).isEmpty()));
     }
 
     @Test

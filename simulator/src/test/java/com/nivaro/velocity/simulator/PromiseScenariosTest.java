@@ -158,6 +158,19 @@ class PromiseScenariosTest {
     }
 
     @Test
+    void authorizesAndCountsWhileOnlyTheMerchantOwnersDiskIsFull() {
+        try (Scenario scenario = new Scenario()) {
+            scenario.cluster.findOwner(1).setFullDisk(true);
+            for (long count = 1; count <= 20; count++) {
+                assertThat(((Appended) scenario.sendOnce(scenario.createCharge(5), 1)).values())
+                        .endsWith(count, 5 * count);
+            }
+            ReadAggregates read = new ReadAggregates(true, scenario.findKey(1), Bounds.LINEARIZABLE);
+            assertThat(scenario.read(read, 3).values()).endsWith(20L, 100L);
+        }
+    }
+
+    @Test
     void acceptsWritesAtAnotherNodeWhileTheOwnersDiskIsFull() {
         try (Scenario scenario = new Scenario()) {
             scenario.cluster.findOwner(0).setFullDisk(true);

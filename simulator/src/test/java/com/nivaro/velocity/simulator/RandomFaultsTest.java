@@ -17,6 +17,7 @@ class RandomFaultsTest {
         assertThat(runSeeds(SEED_COUNT, false, false))
                 .contains(
                         "checkpoint_transfers",
+                        "delayed_feature_levels",
                         "log_reads",
                         "restored_disks",
                         "wiped_disks",

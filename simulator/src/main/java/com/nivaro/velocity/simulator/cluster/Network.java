@@ -2,8 +2,10 @@ package com.nivaro.velocity.simulator.cluster;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import com.nivaro.velocity.engine.context.PeerMessageType;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.IntPredicate;
@@ -107,6 +109,16 @@ public final class Network {
     /** Lets nodes notice cuts, as real ones do after a timeout. Otherwise they never do, which is the harder case. */
     public void enableCutDetection() {
         detectsCuts = true;
+    }
+
+    /** Returns how many messages of {@code type} one node has sent to another over a link that was not cut. */
+    public int countMessages(int fromNodeId, int toNodeId, PeerMessageType type) {
+        List<PeerMessageType> types = new ArrayList<>();
+        sentFrames.stream()
+                .filter(sent -> sent.fromNodeId() == fromNodeId && sent.toNodeId() == toNodeId)
+                .forEach(sent ->
+                        SimulatedShard.forEachFrame(sent.frames(), frame -> types.add(PeerMessageType.read(frame))));
+        return Collections.frequency(types, type);
     }
 
     boolean isReachable(int nodeId, int peerId) {

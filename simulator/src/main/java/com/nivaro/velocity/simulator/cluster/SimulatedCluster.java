@@ -104,6 +104,7 @@ public final class SimulatedCluster implements AutoCloseable {
     private final SimulatedMetadata metadata;
     private final SimulatedSchemas schemas = new SimulatedSchemas(this);
     private final Divergences divergences = new Divergences();
+    private final FeatureActivation featureActivation = new FeatureActivation(this);
     private final Network network;
     private final List<SimulatedNode> nodes = new ArrayList<>();
     private final Map<String, Long> eventCounts = new TreeMap<>();
@@ -162,6 +163,10 @@ public final class SimulatedCluster implements AutoCloseable {
 
     public Divergences getDivergences() {
         return divergences;
+    }
+
+    public FeatureActivation getFeatureActivation() {
+        return featureActivation;
     }
 
     public Network getNetwork() {

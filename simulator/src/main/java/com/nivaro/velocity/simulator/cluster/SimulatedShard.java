@@ -10,6 +10,7 @@ import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -162,6 +163,11 @@ final class SimulatedShard implements ShardHost, ClientSession {
     @Override
     public void onOwnerChanged(PartitionOwner owner) {
         cluster.getObserver().onOwnerChanged(owner);
+    }
+
+    @Override
+    public FeatureGate getFeatureGate() {
+        return cluster.getFeatureActivation().createGate(node.getId());
     }
 
     @Override
