@@ -54,7 +54,8 @@ final class DeferredLookupTest {
             fixture.writeCheckpoint(index);
         }
         DeferredReads.runQueries(List.of(createLookup(1, 0)));
-        assumeTrue(BatchReads.isAvailable() && DirectFiles.supportsDirectIo(directory));
+        assumeTrue(BatchReads.isAvailable(), "io_uring is unavailable");
+        assumeTrue(DirectFiles.supportsDirectIo(directory));
     }
 
     @AfterEach
