@@ -21,7 +21,7 @@ import java.util.stream.Stream;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
 public final class PartitionWindows implements AutoCloseable {
-    private static final long MAX_BACKFILL_DELAY_MILLIS = TimeUnit.HOURS.toMillis(1);
+    public static final long MAX_BACKFILL_DELAY_MILLIS = TimeUnit.HOURS.toMillis(1);
 
     /** Leaves room for the commands in flight, and for replicas that free expired keys later. */
     private static final double MAX_FILL_RATIO = 0.75;

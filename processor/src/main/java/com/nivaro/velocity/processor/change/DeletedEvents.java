@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.change;
 
+import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.compiler.DeclaredRetentions;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -14,8 +15,8 @@ import java.util.List;
  * @param formerRetentions for that case, the shortest retention that each stream name has had
  */
 record DeletedEvents(Schema before, List<SchemaProgress> partitions, DeclaredRetentions formerRetentions) {
-    /** The time that is allowed for a backfill: this, and 1 ms per event of a partition. */
-    private static final long MIN_BACKFILL_MILLIS = 120_000;
+    /** The time from a check until the partitions have the version. */
+    private static final long CHANGE_MILLIS = 1000;
 
     /** The retention that serves counts too, because it deletes events until the switch. */
     boolean exceedsRetention(TimeWindow window, StreamDefinition declared) {
@@ -39,6 +40,7 @@ record DeletedEvents(Schema before, List<SchemaProgress> partitions, DeclaredRet
                 });
     }
 
+    /** Allows 1 ms per event of a partition, less the time by which a backfill delays deletion. */
     boolean mayDeleteBeforeBackfillEnds(StreamDefinition declared) {
         int streamId = declared.id();
         return partitions.isEmpty()
@@ -47,8 +49,11 @@ record DeletedEvents(Schema before, List<SchemaProgress> partitions, DeclaredRet
                         return partition.purgedStreamIds().contains(streamId);
                     }
                     SchemaProgress.Expiry expiry = partition.expiries().get(streamId);
-                    long backfillMillis = MIN_BACKFILL_MILLIS
-                            + partition.streams().get(streamId).eventCount();
+                    long backfillMillis = CHANGE_MILLIS
+                            + Math.max(
+                                    0,
+                                    partition.streams().get(streamId).eventCount()
+                                            - PartitionWindows.MAX_BACKFILL_DELAY_MILLIS);
                     return expiry.earliestTime() <= expiry.expiredTime() + backfillMillis;
                 });
     }

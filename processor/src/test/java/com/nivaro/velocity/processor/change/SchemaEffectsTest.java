@@ -92,8 +92,9 @@ class SchemaEffectsTest {
     }
 
     @Test
-    void refusesALifetimeAggregateIfAnEventExpiresBeforeItsBackfillCanEnd() {
-        assertThatThrownBy(describeEffects("1h", "lifetime", true, 119)::requireAllowed)
+    void allowsALifetimeAggregateUntilAnEventHasExpired() {
+        describeEffects("1h", "lifetime", true, 119).requireAllowed();
+        assertThatThrownBy(describeEffects("1h", "lifetime", true, 120)::requireAllowed)
                 .hasMessageContaining("can never be complete");
     }
 
