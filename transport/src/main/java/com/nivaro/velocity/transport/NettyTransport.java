@@ -2,6 +2,7 @@ package com.nivaro.velocity.transport;
 
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoEventLoop;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
@@ -12,14 +13,23 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.LongSupplier;
 
 /** Selects epoll where it is available, and NIO elsewhere. */
 public final class NettyTransport {
     private NettyTransport() {}
 
-    public static EventLoopGroup createEventLoopGroup(int threadCount, ThreadFactory threadFactory) {
-        return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, createHandlerFactory());
+    /** {@code clock} is a monotonic clock in nanoseconds, which times the scheduled tasks. */
+    public static EventLoopGroup createEventLoopGroup(
+            int threadCount, ThreadFactory threadFactory, LongSupplier clock) {
+        return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, createHandlerFactory()) {
+            @Override
+            protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
+                return new ClockedEventLoop(this, executor, clock);
+            }
+        };
     }
 
     public static IoHandlerFactory createHandlerFactory() {

@@ -1,8 +1,7 @@
 package com.nivaro.velocity.transport;
 
 import io.netty.channel.IoHandlerContext;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.Ticker;
+import io.netty.util.concurrent.ThreadPerTaskExecutor;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
@@ -18,7 +17,7 @@ import java.util.function.LongSupplier;
  * delays input, so with many sockets the rate is kept by {@link #writeDeferrable} skipping iterations. Measurements:
  * {@code journal/write-pacing.md} and {@code journal/scale-out.md}.
  */
-public final class PacedEventLoop extends SingleThreadIoEventLoop {
+public final class PacedEventLoop extends ClockedEventLoop {
     private static final long MAX_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(1000);
 
     private static final long MAX_DEFERRAL_NANOS = TimeUnit.MILLISECONDS.toNanos(3);
@@ -27,8 +26,6 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
     private static final long MIN_PAUSE_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
 
     private final long nanosPerWrite;
-    private final LongSupplier clock;
-    private final Ticker ticker;
     private final LongSupplier iteration;
     private final IoHandlerContext waitContext = new WaitContext();
     private int writeCount;
@@ -47,20 +44,12 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
      */
     public PacedEventLoop(
             ThreadFactory threadFactory, int maxWritesPerSecond, LongSupplier clock, LongSupplier iteration) {
-        super(null, threadFactory, NettyTransport.createHandlerFactory());
-        this.clock = clock;
+        super(null, new ThreadPerTaskExecutor(threadFactory), clock);
         this.iteration = iteration;
         nanosPerWrite = TimeUnit.SECONDS.toNanos(1) / maxWritesPerSecond;
         resumeNanos = clock.getAsLong();
         nextWriteNanos = resumeNanos;
         deferralEndNanos = resumeNanos;
-        ticker = new ClockTicker(clock, resumeNanos);
-    }
-
-    @Override
-    public Ticker ticker() {
-        // The superclass's constructor calls this too, for a statistic.
-        return ticker == null ? super.ticker() : ticker;
     }
 
     /** Counts socket writes of the current iteration. */
@@ -104,18 +93,6 @@ public final class PacedEventLoop extends SingleThreadIoEventLoop {
             wakeUpNanos = Math.min(wakeUpNanos, nowNanos + delayNanos(nowNanos));
         }
         return ioHandler().run(waitContext);
-    }
-
-    private record ClockTicker(LongSupplier clock, long initialNanoTime) implements Ticker {
-        @Override
-        public long nanoTime() {
-            return clock.getAsLong() - initialNanoTime;
-        }
-
-        @Override
-        public void sleep(long delay, TimeUnit unit) throws InterruptedException {
-            unit.sleep(delay);
-        }
     }
 
     /** The deadline is the timeout of the wait itself, so no timer task is scheduled or cancelled. */

@@ -2,12 +2,16 @@ package com.nivaro.velocity.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.netty.channel.EventLoopGroup;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PacedEventLoopTest {
     private static final int FLUSH_COUNT = 20;
@@ -27,11 +31,14 @@ class PacedEventLoopTest {
         }
     }
 
-    @Test
-    void timesScheduledTasksByItsOwnClock() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void timesScheduledTasksByItsOwnClock(boolean isPaced) {
         AtomicLong offsetNanos = new AtomicLong(TimeUnit.DAYS.toNanos(1));
-        PacedEventLoop offsetLoop =
-                new PacedEventLoop(Thread::new, 1, () -> System.nanoTime() + offsetNanos.get(), () -> Long.MAX_VALUE);
+        LongSupplier clock = () -> System.nanoTime() + offsetNanos.get();
+        EventLoopGroup offsetLoop = isPaced
+                ? new PacedEventLoop(Thread::new, 1, clock, () -> Long.MAX_VALUE)
+                : NettyTransport.createEventLoopGroup(1, Thread::new, clock);
         try {
             Future<?> distantTask = offsetLoop.schedule(() -> {}, 1, TimeUnit.HOURS);
             offsetNanos.addAndGet(TimeUnit.HOURS.toNanos(1));

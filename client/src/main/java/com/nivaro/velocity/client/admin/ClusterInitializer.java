@@ -40,7 +40,7 @@ public record ClusterInitializer(ClientOptions options) {
     /** Asks the servers in turn until one answers, and returns whether the cluster was created by this call. */
     public boolean initializeCluster() throws InterruptedException {
         long deadlineNanos = MonotonicClock.nanoTime() + options.timeout().toNanos();
-        EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, options.threadFactory());
+        EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, options.threadFactory(), MonotonicClock::nanoTime);
         try {
             for (int attempt = 0; ; attempt++) {
                 InetSocketAddress server =

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.backup;
 
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -60,7 +61,8 @@ final class BackupDownload {
     List<BackupReceiver.Result> downloadFiles(Runnable progressListener) throws IOException, InterruptedException {
         EventLoopGroup loops = NettyTransport.createEventLoopGroup(
                 Math.min(partitionsByNode.size(), Runtime.getRuntime().availableProcessors()),
-                new DefaultThreadFactory("backup", true));
+                new DefaultThreadFactory("backup", true),
+                MonotonicClock::nanoTime);
         ExecutorService pool = Executors.newCachedThreadPool();
         try {
             List<Future<?>> tasks = new ArrayList<>();

@@ -117,8 +117,8 @@ public final class HttpGateway implements AutoCloseable {
                 .maxInFlight(MAX_IN_FLIGHT_REQUESTS)
                 .build();
         int threadCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
-        EventLoopGroup group =
-                NettyTransport.createEventLoopGroup(threadCount, new DefaultThreadFactory("velocity-http", true));
+        EventLoopGroup group = NettyTransport.createEventLoopGroup(
+                threadCount, new DefaultThreadFactory("velocity-http", true), MonotonicClock::nanoTime);
         Readiness readiness =
                 new Readiness(() -> isServing.getAsBoolean() && client.isClusterKnown(), MonotonicClock::nanoTime);
         HttpMetrics httpMetrics = new HttpMetrics(metrics);

@@ -43,7 +43,8 @@ public final class Acceptor implements AutoCloseable {
 
     private final NetworkContext context;
     private final ConnectionRouter router;
-    private final EventLoopGroup loop = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"));
+    private final EventLoopGroup loop =
+            NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("acceptor"), MonotonicClock::nanoTime);
     private final DescriptorBudget descriptors = DescriptorBudget.readBudget();
     private final AtomicInteger clientCount = new AtomicInteger();
 

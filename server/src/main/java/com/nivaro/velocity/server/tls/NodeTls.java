@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.tls;
 
 import com.nivaro.velocity.client.ClientTls;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.config.ConfigException;
@@ -48,7 +49,8 @@ public final class NodeTls implements ClientTls, AutoCloseable {
         this.host = host;
         contents = TlsContexts.Contents.readFiles(files);
         contexts = TlsContexts.createContexts(files, contents, host);
-        handshakeGroup = NettyTransport.createEventLoopGroup(1, new DefaultThreadFactory("tls-handshake"));
+        handshakeGroup = NettyTransport.createEventLoopGroup(
+                1, new DefaultThreadFactory("tls-handshake"), MonotonicClock::nanoTime);
         logCertificate();
     }
 

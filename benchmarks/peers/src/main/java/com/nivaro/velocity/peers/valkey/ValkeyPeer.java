@@ -69,7 +69,7 @@ public record ValkeyPeer(Settings settings) implements Peer {
 
     @Override
     public PeerClient connectClient(PeerLab lab, String zone) {
-        EventLoop eventLoop = NettyTransport.createEventLoopGroup(1, lab.getThreadFactory(zone))
+        EventLoop eventLoop = NettyTransport.createEventLoopGroup(1, lab.getThreadFactory(zone), System::nanoTime)
                 .next();
         List<ShardClient> shards = new ArrayList<>();
         for (int shard = 0; shard < settings.getInt("primary_count"); shard++) {
