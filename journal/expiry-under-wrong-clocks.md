@@ -36,6 +36,7 @@ rebuilt, and is marked as incomplete until then.
 ## Tests
 
 `ExpiryUnderWrongClocksTest` restarts real nodes with each fault. `HorizonLagTest` and `HorizonLagCommandTest` cover days of simulated time.
+The scripts that showed the first three cases on real processes now pass. `UndetectableClockFaultsTest` shows the last limit below.
 
 ## Cost and limits
 

@@ -21,7 +21,7 @@ Each of these now subtracts the time for which the request may have waited, and 
 
 A pause of less than 50 ms is ignored. A longer one is subtracted for a quarter of its length after its end, at most 500 ms, in which the sockets are read.
 
-`LateWriteTest` and `PauseDetectorTest` show it.
+`LateWriteTest` and `PauseDetectorTest` show it. The run over HTTP that showed the bug now stores 0 of 20.
 
 ## Cost and limits
 
