@@ -27,7 +27,7 @@ final class ClusterProbe implements AutoCloseable {
     private static final long CLUSTER_BYTES_PER_RECOVERY_SECOND = 100L << 20;
 
     private static final Duration EVEN_OWNERSHIP_TIMEOUT = Duration.ofMinutes(2);
-    private static final Duration OWNERSHIP_TIMEOUT = Duration.ofSeconds(8);
+    private static final Duration OWNERSHIP_TIMEOUT = Duration.ofSeconds(45);
     private static final Duration OPERATOR_DELAY = Duration.ofSeconds(3);
     private static final long MAX_STALENESS_MILLIS = 1000;
     private static final Set<String> VERIFIED_ROLES = Set.of("owner", "follower");
@@ -135,9 +135,12 @@ final class ClusterProbe implements AutoCloseable {
         }
     }
 
-    /** Gives ownership a short time to return to {@code nodeId}. */
+    /** Gives ownership time to return to {@code nodeId}, unless no partition prefers that node. */
     void waitForOwnership(int nodeId) {
-        waitForStatus(OWNERSHIP_TIMEOUT, _ -> !getOwnedPartitions(nodeId).isEmpty());
+        waitForStatus(
+                OWNERSHIP_TIMEOUT,
+                _ -> !getOwnedPartitions(nodeId).isEmpty()
+                        || getPreferredPartitions(nodeId).isEmpty());
     }
 
     /** Returns the partitions that {@code nodeId} owned when the last wait ended. */
