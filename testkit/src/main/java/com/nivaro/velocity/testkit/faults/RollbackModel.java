@@ -1,7 +1,9 @@
 package com.nivaro.velocity.testkit.faults;
 
+import org.snakeyaml.engine.v2.api.Load;
+import org.snakeyaml.engine.v2.api.LoadSettings;
 import tools.jackson.databind.JsonNode;
-import tools.jackson.dataformat.yaml.YAMLMapper;
+import tools.jackson.databind.json.JsonMapper;
 
 /** The expected result of a rollback among the suite's schemas: the earlier one, with the latest fields and streams. */
 final class RollbackModel {
@@ -23,7 +25,8 @@ final class RollbackModel {
                 : parseSchema(text).equals(expected);
     }
 
+    /** Resolves aliases, whose names a rollback changes. Jackson's own parser would return the names. */
     private static JsonNode parseSchema(String text) {
-        return YAMLMapper.shared().readTree(text);
+        return JsonMapper.shared().valueToTree(new Load(LoadSettings.builder().build()).loadFromString(text));
     }
 }
