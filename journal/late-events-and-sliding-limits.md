@@ -17,8 +17,11 @@ A later event is refused, unless the partition has no event that could have been
 | Checkpoints | Keep inputs and events for that much longer | |
 
 Replicas must agree on what they still have. `ACTIVATE_RULES` starts the first entry of the second feature level. It takes no offset, so positions do not change.
-`EvaluationRules` records since when each stream keeps its entries. An event from before that time, or from before a new aggregate was complete, is checked at that time:
-the limit holds for every window that ends after it began to apply. After a step back of log time, an event from before the table's completion time is refused.
+`EvaluationRules` records since when each stream keeps its entries. An event from before that time is checked at that time:
+the limit holds for every window that ends after it began to apply.
+
+An event is refused if the aggregate is incomplete at its time. The first fix checked it at the completion time instead, and an independent test then exceeded a limit just after its window was redefined.
+So that ordinary delays still pass, a backfill covers the lateness, and a switch without one waits 5 s longer.
 
 Calendar and lifetime windows were already checked at the event's period. Decisions on an event or a key have no time of their own.
 

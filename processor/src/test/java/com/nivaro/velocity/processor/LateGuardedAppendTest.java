@@ -87,6 +87,26 @@ class LateGuardedAppendTest {
     }
 
     @Test
+    void checksLateEventsAfterTheWindowIsRedefinedWithABackfill() {
+        redefineWindow(true, START_TIME + 22_000);
+        replica.completeBackfill(START_TIME + 22_000);
+        completeSwitch(START_TIME + 22_000);
+
+        assertThat(authorizeCharge(START_TIME + 18_000, START_TIME + 23_000)).isEqualTo("exceeded");
+    }
+
+    @Test
+    void refusesAnEventAtWhoseTimeARedefinedWindowLackedEvents() {
+        redefineWindow(false, START_TIME + 1000);
+        replica.applyEntry(TestReplica.beginEntry(START_TIME + 25_999), null);
+        assertThat(replica.getState().getSchemaReadiness().canSwitch()).isFalse();
+        completeSwitch(START_TIME + 26_000);
+
+        assertThat(authorizeCharge(START_TIME + 18_000, START_TIME + 26_000)).isEqualTo(REFUSED);
+        assertThat(authorizeCharge(START_TIME + 21_000, START_TIME + 26_000)).isEmpty();
+    }
+
+    @Test
     void refusesAnEventWhoseWindowMayHaveLostEvents() {
         useSchema(createSchema("function: sum, field: amount, window: 10m"));
         activateRules(START_TIME);
@@ -199,6 +219,22 @@ class LateGuardedAppendTest {
         replica.close();
         schema = first;
         replica = new TestReplica(first, 0, 1, 1);
+    }
+
+    /** Approves a charge, and then starts to lengthen the window from 20 s to 21 s. */
+    private void redefineWindow(boolean backfills, long logTime) {
+        activateRules(START_TIME);
+        assertThat(authorizeCharge(START_TIME, START_TIME)).isEmpty();
+        String text = createSchemaText("function: sum, field: amount, window: 21s");
+        schema = schema.parseSuccessor(new SchemaSource(text, backfills), "test");
+        replica.applySchema(schema, logTime);
+    }
+
+    private void completeSwitch(long logTime) {
+        replica.applyEntry(TestReplica.beginEntry(logTime), null);
+        assertThat(replica.getState().getSchemaReadiness().canSwitch()).isTrue();
+        schema = schema.completeSwitch();
+        replica.applySchema(schema, logTime);
     }
 
     private void activateRules(long logTime) {

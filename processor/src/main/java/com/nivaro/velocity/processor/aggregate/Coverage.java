@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.format.ScanPosition;
+import com.nivaro.velocity.processor.window.Lateness;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -31,6 +32,7 @@ public final class Coverage {
     private ScanPosition scanPosition = ScanPosition.START;
     private boolean isBackfilling;
     private long pendingEventCount;
+    private long latenessMillis;
 
     /** The backfill may have skipped the events up to this time, because log time was ahead. */
     private long skippedTime = EventStatistics.NO_TIME;
@@ -111,7 +113,7 @@ public final class Coverage {
 
     /** Starts a backfill, unless one has run or the window has passed this partition's missing events. */
     public void requestBackfill(long logTime) {
-        isBackfilling = !scanPosition.isEnd() && (isBackfilling || ownMissingTime > window.getCutoff(logTime));
+        isBackfilling = !scanPosition.isEnd() && (isBackfilling || ownMissingTime > getCutoff(logTime));
     }
 
     public boolean isBackfilling() {
@@ -126,8 +128,16 @@ public final class Coverage {
         return addedOffset;
     }
 
+    /** Returns the time up to which a backfill skips events. */
     public long getCutoff(long logTime) {
-        return window.getCutoff(logTime);
+        return window.getCutoff(logTime - latenessMillis);
+    }
+
+    /** Makes a backfill include the expired entries that the column's table keeps. */
+    void setKeepsExpiredEntries(boolean keepsEntries) {
+        latenessMillis = keepsEntries && window instanceof TimeWindow.Sliding sliding
+                ? Lateness.computeMaxMillis(sliding.lengthMillis())
+                : 0;
     }
 
     /** Returns how many events from before the change the backfill has not passed, including deleted ones. */
@@ -154,7 +164,7 @@ public final class Coverage {
     public void completeBackfill(long logTime, long deletedTime) {
         isBackfilling = false;
         long absentTime = Math.max(skippedTime, deletedTime);
-        ownMissingTime = Math.min(ownMissingTime, Math.max(window.getCutoff(logTime), absentTime));
+        ownMissingTime = Math.min(ownMissingTime, Math.max(getCutoff(logTime), absentTime));
     }
 
     /** Records that log time is set back from {@code logTime}. */

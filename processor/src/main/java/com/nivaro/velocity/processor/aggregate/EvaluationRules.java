@@ -1,17 +1,17 @@
 package com.nivaro.velocity.processor.aggregate;
 
 import com.nivaro.velocity.processor.definition.DecisionTarget;
-import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.window.Lateness;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.processor.window.WindowStore;
+import com.nivaro.velocity.protocol.SchemaProgress;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
-import java.util.Objects;
+import java.util.List;
 
 /**
  * Whether a partition has applied {@link CommandType#ACTIVATE_RULES}, and the state that follows from it. Until then its
@@ -78,7 +78,7 @@ public final class EvaluationRules {
     /**
      * Loads an aggregate of the primary key for a guarded event that is before {@code logTime}, or returns false if the
      * event cannot be checked. A sliding window is read at {@code eventTime}, so that it has the events of every window
-     * that contains the event. An event from before the aggregate could guard is checked at that moment.
+     * that contains the event. An event from before the stream had such a guard is checked at that moment.
      */
     public boolean tryLoadAggregate(DecisionBody request, int aggregateId, long eventTime, long logTime) {
         int streamId = request.streamId();
@@ -87,11 +87,10 @@ public final class EvaluationRules {
         long asOf = logTime;
         if (store.keepsExpiredEntries()
                 && primary.getResults().getWindow(aggregateId) instanceof TimeWindow.Sliding window) {
-            long exactTime = findExactTime(primary, aggregateId, eventTime);
-            long checkTime = Math.min(Math.max(exactTime, startTimes[streamId]), logTime);
+            long checkTime = Math.min(Math.max(eventTime, startTimes[streamId]), logTime);
             long oldestTime = logTime - Lateness.computeMaxMillis(window.lengthMillis());
             long freedTime = window.getCutoff(oldestTime);
-            if (exactTime == NO_TIME
+            if (lacksEvents(primary, aggregateId, checkTime)
                     || (window.getCutoff(checkTime) < freedTime
                             && windows.getStatistics(streamId).getEarliestTime() <= freedTime)) {
                 return false;
@@ -124,35 +123,20 @@ public final class EvaluationRules {
         }
     }
 
-    /**
-     * Returns the first time from {@code eventTime} on at which an added aggregate is complete, or {@link #NO_TIME} if it
-     * lacks events at {@code eventTime} because log time was set back.
-     */
-    private static long findExactTime(KeyWindows primary, int aggregateId, long eventTime) {
-        if (primary.listIncompleteAggregates(eventTime).isEmpty()) {
-            return eventTime;
-        }
-        KeyDefinition key = primary.getDefinition();
-        ColumnStore columns = primary.getColumns();
-        long time = eventTime;
-        for (Column column : Column.listColumns(
-                Objects.requireNonNull(key.findAggregate(key.aggregateNames().get(aggregateId))))) {
-            int index = columns.getColumns().indexOf(column);
-            if (eventTime < columns.getClock(index).getCompletionTime()) {
-                return NO_TIME;
-            }
-            Coverage coverage = columns.findCoverage(index);
-            time = coverage == null ? time : Math.max(time, coverage.estimateCompletionTime());
-        }
-        return time;
+    /** Returns whether the aggregate is incomplete at {@code time}, since it was added or log time was set back. */
+    private static boolean lacksEvents(KeyWindows primary, int aggregateId, long time) {
+        List<SchemaProgress.IncompleteAggregate> incomplete = primary.listIncompleteAggregates(time);
+        String name = primary.getDefinition().aggregateNames().get(aggregateId);
+        return !incomplete.isEmpty()
+                && incomplete.stream().anyMatch(aggregate -> aggregate.name().equals(name));
     }
 
     private void configureStores() {
         for (int streamId = 0; streamId < startTimes.length; streamId++) {
-            windows.getWindows(streamId, 0)
-                    .getColumns()
-                    .getStore()
-                    .setKeepsExpiredEntries(startTimes[streamId] != NO_TIME);
+            boolean keepsEntries = startTimes[streamId] != NO_TIME;
+            ColumnStore columns = windows.getWindows(streamId, 0).getColumns();
+            columns.getStore().setKeepsExpiredEntries(keepsEntries);
+            columns.listCoverages().forEach(coverage -> coverage.setKeepsExpiredEntries(keepsEntries));
         }
     }
 

@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Answers {@code READ_SCHEMA_PROGRESS}. Deltas report the coverage of secondary keys, so it waits for them. */
 public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon horizon) implements PreparedRead {
+    /** A guarded event that is this late just after a switch still finds its aggregates complete. */
+    private static final long GUARD_DELAY_MILLIS = 5000;
+
     @Override
     public byte[][] getRecordKeys() {
         return new byte[0][];
@@ -97,9 +100,11 @@ public record SchemaProgressRead(PartitionWindows windows, RetentionHorizon hori
         for (KeyDefinition key : windows.getSchema().listAwaitedKeys()) {
             String streamName =
                     windows.getSchema().getStreams().get(key.streamId()).name();
-            new AggregateResults(
-                            key, windows.getWindows(key.streamId(), key.index()).getColumns())
-                    .listIncompleteAggregates(asOf)
+            ColumnStore columns =
+                    windows.getWindows(key.streamId(), key.index()).getColumns();
+            new AggregateResults(key, columns)
+                    .listIncompleteAggregates(
+                            columns.getStore().keepsExpiredEntries() ? asOf - GUARD_DELAY_MILLIS : asOf)
                     .forEach(aggregate -> awaited.add(new SchemaProgress.AwaitedAggregate(streamName, aggregate)));
         }
         return awaited;
