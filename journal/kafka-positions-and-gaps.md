@@ -18,6 +18,7 @@ named another record. A partition without a first record had no commit.
 | A position below the earliest offset | It finishes the polled records, commits, and exits with the remedy |
 | `auto.offset.reset=latest` or `by_duration` | Refused at the start |
 | An idle partition of a new group | Its earliest offset is committed |
+| A partition that was added while the group was stopped (from a test of this fix) | The metadata has the partition count at the group's start, so it is read from offset 0 |
 | No coordinator just after an assignment | The partitions stay paused, and the lookup is repeated |
 
 **Not detectable.** Expired group offsets look like a new group, and a compacted record looks like a transaction marker or an aborted record. The first is logged. Both are in

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -11,6 +12,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.RetriableException;
 import org.jspecify.annotations.Nullable;
@@ -81,13 +83,20 @@ final class ConsumerPositions {
             return false;
         }
         Set<TopicPartition> partitions = Set.copyOf(uninitializedPartitions);
+        Map<String, Integer> partitionCounts = new HashMap<>();
         Map<String, String> topicIds;
         Map<TopicPartition, OffsetAndMetadata> committed;
         Map<TopicPartition, Long> earliestOffsets;
         try {
             // The ids come first, so that a topic that is replaced afterwards fails the check before a commit.
             topicIds = TopicAdmin.getResult(admin.readTopicIds(partitions));
-            committed = consumer.committed(partitions, LOOKUP_TIMEOUT);
+            Set<TopicPartition> allPartitions = new HashSet<>(partitions);
+            for (String topic : topicIds.keySet()) {
+                List<PartitionInfo> infos = consumer.partitionsFor(topic, LOOKUP_TIMEOUT);
+                infos.forEach(info -> allPartitions.add(new TopicPartition(topic, info.partition())));
+                partitionCounts.put(topic, infos.size());
+            }
+            committed = consumer.committed(allPartitions, LOOKUP_TIMEOUT);
             earliestOffsets = consumer.beginningOffsets(
                     partitions.stream()
                             .filter(partition -> committed.get(partition) == null)
@@ -102,9 +111,14 @@ final class ConsumerPositions {
             String topicId = Objects.requireNonNull(topicIds.get(partition.topic()));
             OffsetAndMetadata start = committed.get(partition);
             if (start == null) {
-                start = createStart(partition, topicId, Objects.requireNonNull(earliestOffsets.get(partition)));
+                // The group needs every record of a partition that was added later, so deleted ones are a gap.
+                long earliestOffset = Objects.requireNonNull(earliestOffsets.get(partition));
+                start = createStart(
+                        partition,
+                        topicId,
+                        earliestOffset == 0 || wasAddedLater(partition, topicId, committed) ? 0 : earliestOffset);
             }
-            progress.addPartition(partition, start, topicId);
+            progress.addPartition(partition, start, topicId, partitionCounts.getOrDefault(partition.topic(), 0));
             seekPartition(partition, start);
         }
         uninitializedPartitions.clear();
@@ -169,6 +183,14 @@ final class ConsumerPositions {
     private void seekPartition(TopicPartition partition, OffsetAndMetadata offset) {
         consumer.seek(partition, offset);
         seekCount++;
+    }
+
+    private static boolean wasAddedLater(
+            TopicPartition partition, String topicId, Map<TopicPartition, OffsetAndMetadata> committed) {
+        return committed.entrySet().stream()
+                .filter(other -> other.getKey().topic().equals(partition.topic()) && other.getValue() != null)
+                .anyMatch(other -> ResumePoints.parse(other.getValue(), topicId)
+                        .precedesPartition(topicId, partition.partition()));
     }
 
     private OffsetAndMetadata createStart(TopicPartition partition, String topicId, long earliestOffset) {

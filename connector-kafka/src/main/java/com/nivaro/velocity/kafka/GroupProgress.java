@@ -35,8 +35,9 @@ final class GroupProgress {
     }
 
     /** {@code topicId} is the current one, which is assumed for an offset that was committed without any. */
-    void addPartition(TopicPartition partition, OffsetAndMetadata committed, String topicId) {
+    void addPartition(TopicPartition partition, OffsetAndMetadata committed, String topicId, int partitionCount) {
         ResumePoints points = ResumePoints.parse(committed, topicId);
+        points.setPartitionCountIfUnknown(partitionCount);
         pointsByPartition.put(partition, points);
         uncheckedPartitions.add(partition);
         if (points.isEmpty()) {

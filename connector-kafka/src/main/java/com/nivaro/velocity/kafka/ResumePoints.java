@@ -25,8 +25,8 @@ final class ResumePoints {
     private static final String FORMAT = "velocity2";
 
     /** Release 0.2.0 wrote {@code velocity1}, without a topic id. */
-    private static final Pattern METADATA =
-            Pattern.compile("(?:velocity1|" + FORMAT + " (?<topicId>[\\w-]+))(?<points>(?: [0-9]{1,18}:[\\w-]+)++)");
+    private static final Pattern METADATA = Pattern.compile("(?:velocity1|" + FORMAT
+            + " (?<topicId>[\\w-]+)(?:/(?<partitionCount>[0-9]{1,9}))?)(?<points>(?: [0-9]{1,18}:[\\w-]+)++)");
 
     private static final int MAX_POINT_COUNT = 16;
 
@@ -40,6 +40,9 @@ final class ResumePoints {
 
     /** Of the last record that was read. It also serves earlier points, which a truncation cannot reach before it. */
     private Optional<Integer> leaderEpoch = Optional.empty();
+
+    /** Of the topic when the group began to read this partition, or 0 if that is unknown. */
+    private int partitionCount;
 
     private record Point(long offset, String mark) {}
 
@@ -64,12 +67,22 @@ final class ResumePoints {
             String[] parts = point.split(":", 2);
             result.points.add(new Point(Long.parseLong(parts[0]), parts[1]));
         }
+        result.partitionCount = Integer.parseInt(Objects.requireNonNullElse(metadata.group("partitionCount"), "0"));
         result.leaderEpoch = committed.leaderEpoch();
         return result.getOffset() == committed.offset() ? result : new ResumePoints(defaultTopicId);
     }
 
     String getTopicId() {
         return topicId;
+    }
+
+    void setPartitionCountIfUnknown(int currentCount) {
+        partitionCount = partitionCount == 0 ? currentCount : partitionCount;
+    }
+
+    /** Returns whether the group read this topic before it had {@code partition}. */
+    boolean precedesPartition(String currentTopicId, int partition) {
+        return topicId.equals(currentTopicId) && partitionCount > 0 && partition >= partitionCount;
     }
 
     boolean isEmpty() {
@@ -125,6 +138,6 @@ final class ResumePoints {
     private String formatMetadata() {
         return points.stream()
                 .map(point -> " " + point.offset() + ":" + point.mark())
-                .collect(Collectors.joining("", FORMAT + " " + topicId, ""));
+                .collect(Collectors.joining("", FORMAT + " " + topicId + "/" + partitionCount, ""));
     }
 }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -31,6 +32,8 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.OffsetCommitCallback;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.clients.producer.MockProducer;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.header.internals.RecordHeaders;
@@ -39,6 +42,7 @@ import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class ConsumerLoopTest {
@@ -124,6 +128,7 @@ final class ConsumerLoopTest {
 
     @BeforeEach
     void assignPartition() {
+        setPartitionCount(1);
         consumer.subscribe(List.of(PARTITION.topic()), loop);
         consumer.updateBeginningOffsets(Map.of(PARTITION, 0L));
         consumer.rebalance(List.of(PARTITION));
@@ -266,6 +271,21 @@ final class ConsumerLoopTest {
         reassignPartition();
         assertThat(consumer.position(PARTITION)).isZero();
         assertThat(committedOffsets).containsEntry(PARTITION, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 0", "2, 5"})
+    void startsAPartitionAtZeroIfItWasAddedAfterTheGroupBegan(int initialPartitionCount, long expectedOffset) {
+        TopicPartition second = new TopicPartition(PARTITION.topic(), 1);
+        setPartitionCount(initialPartitionCount);
+        commitRecord();
+        consumer.rebalance(List.of());
+        setPartitionCount(2);
+        consumer.updateBeginningOffsets(Map.of(second, 5L));
+        consumer.rebalance(List.of(second));
+        loop.pollRecords();
+        assertThat(consumer.position(second)).isEqualTo(expectedOffset);
+        assertThat(committedOffsets).containsEntry(second, expectedOffset);
     }
 
     @Test
@@ -450,6 +470,14 @@ final class ConsumerLoopTest {
         return new ConnectorOptions(properties, List.of("charges"), "group", "dead", null, false, false);
     }
 
+    private void setPartitionCount(int partitionCount) {
+        consumer.updatePartitions(
+                PARTITION.topic(),
+                IntStream.range(0, partitionCount)
+                        .mapToObj(index -> new PartitionInfo(PARTITION.topic(), index, null, new Node[0], new Node[0]))
+                        .toList());
+    }
+
     private void reassignPartition() {
         consumer.rebalance(List.of());
         consumer.rebalance(List.of(PARTITION));
@@ -473,7 +501,7 @@ final class ConsumerLoopTest {
 
     private OffsetAndMetadata checkOffset(OffsetAndMetadata committed, boolean trustsOffsets) {
         GroupProgress progress = new GroupProgress(trustsOffsets);
-        progress.addPartition(PARTITION, committed, topicId);
+        progress.addPartition(PARTITION, committed, topicId, 1);
         progress.applyHistory(history.markHistory(), Map.of());
         return progress.createCommit().get(PARTITION);
     }
