@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReplicaWrites {
     private final ShardContext context;
+    private final int partition;
     private final RaftReplica raft;
     private final ReplicaState replicaState;
     private final WriteAdmission admission;
@@ -32,6 +33,7 @@ final class ReplicaWrites {
 
     ReplicaWrites(ShardContext context, int partition, RaftReplica raft, ReplicaState replicaState) {
         this.context = context;
+        this.partition = partition;
         this.raft = raft;
         this.replicaState = replicaState;
         horizonLag = new HorizonLag(context.clock());
@@ -88,6 +90,7 @@ final class ReplicaWrites {
         if (owner == null && raft.canPropose() && context.clock().isKnown()) {
             owner = new Owner(
                     context,
+                    partition,
                     raft,
                     replicaState.getState(),
                     replicaState.getStorage(),

@@ -16,7 +16,34 @@ public record ShardContext(
         ShardHost host,
         PeerMessenger messenger,
         ClockSampler clockSampler,
-        SplittableRandom random) {
+        SplittableRandom random,
+        RecordBudget writeBudget,
+        RecordBudget readBudget,
+        TimelineIds timelineIds) {
+
+    public ShardContext(
+            ShardConfig config,
+            LayoutHolder layoutHolder,
+            SchemaHolder schemas,
+            BackfillPacer backfillPacer,
+            ShardHost host,
+            PeerMessenger messenger,
+            ClockSampler clockSampler,
+            SplittableRandom random) {
+        this(
+                config,
+                layoutHolder,
+                schemas,
+                backfillPacer,
+                host,
+                messenger,
+                clockSampler,
+                random,
+                new RecordBudget(),
+                new RecordBudget(),
+                new TimelineIds());
+    }
+
     public ClusterClock clock() {
         return clockSampler.getClock();
     }

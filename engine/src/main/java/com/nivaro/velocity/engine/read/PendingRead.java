@@ -28,6 +28,9 @@ final class PendingRead {
 
     long checkpointIndex = -1;
 
+    /** What its lookup counts against the {@code RecordBudget}. */
+    long budgetBytes;
+
     PendingRead(
             Request request, ReadBounds bounds, PreparedRead prepared, Freshness freshness, int weight, long nowNanos) {
         this.request = request;

@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.read;
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.ClockSampler;
 import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.RecordBudget;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.request.QueueAdmission;
@@ -35,6 +36,10 @@ public final class ReadQueue {
     private static final long TIMEOUT_SCAN_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
     private static final int POSITIONS_PER_WEIGHT = 64;
     private static final int PREFETCH_COUNT = 32;
+
+    /** A poll ends at this size of answers, so that the host sends them, or closes a client that does not read. */
+    private static final int MAX_ANSWER_BYTES_PER_POLL = 256 << 10;
+
     private static final byte[][] NO_RECORDS = {};
 
     private final ShardContext context;
@@ -45,6 +50,7 @@ public final class ReadQueue {
     private final SecondaryFreshness secondaryFreshness;
     private final Staleness staleness;
     private final QueueAdmission admission;
+    private final RecordBudget.Account budget;
 
     /** The reads that the next poll tries to answer. */
     private final List<PendingRead> dueReads = new ArrayList<>();
@@ -59,6 +65,7 @@ public final class ReadQueue {
     /** Of the reads that wait here or for a lookup; see {@code EngineOptions#maxPendingRequests}. */
     private int pendingWeight;
 
+    private long polledAnswerBytes;
     private long scannedProgress;
     private long nextScanNanos;
     private long nextTimeoutScanNanos;
@@ -78,6 +85,7 @@ public final class ReadQueue {
         this.checkpointer = checkpointer;
         staleness = new Staleness(context, primaryFreshness, secondaryFreshness);
         admission = new QueueAdmission(context.config().options().maxPendingRequests());
+        budget = context.readBudget().openAccount();
         state = primaryFreshness.state();
         nextScanNanos = nowNanos;
         nextTimeoutScanNanos = nowNanos;
@@ -146,7 +154,7 @@ public final class ReadQueue {
             takeEndedReads(secondaryReads, nowNanos);
         }
         if (advanceDueReads(nowNanos)) {
-            // Replication was polled before a read requested a round.
+            // Reads remain due, or replication was polled before a read requested a round.
             return nowNanos;
         }
         if (!blockedReads.isEmpty() && progress != scannedProgress) {
@@ -163,6 +171,7 @@ public final class ReadQueue {
             reads.clear();
         }
         pendingWeight = 0;
+        budget.close();
     }
 
     /** Returns whether every kind of key has been proven current within {@code maxStalenessNanos}. */
@@ -188,15 +197,20 @@ public final class ReadQueue {
                 && dueReads.add(read));
     }
 
-    /** Returns whether one of the reads has requested a round only now. */
+    /** Returns whether one of the reads has requested a round only now, or is left for the next poll. */
     private boolean advanceDueReads(long nowNanos) {
         boolean hasRequestedRound = false;
+        polledAnswerBytes = 0;
         for (int start = 0; start < dueReads.size(); start += PREFETCH_COUNT) {
             int end = Math.min(start + PREFETCH_COUNT, dueReads.size());
             for (int index = start; index < end; index++) {
                 dueReads.get(index).prepared.prefetchAnswer();
             }
             for (int index = start; index < end; index++) {
+                if (polledAnswerBytes >= MAX_ANSWER_BYTES_PER_POLL) {
+                    dueReads.subList(0, index).clear();
+                    return true;
+                }
                 PendingRead read = dueReads.get(index);
                 boolean isWithinBound = staleness.isWithin(read.freshness, read.bounds.maxStalenessNanos(), nowNanos);
                 if (!isWithinBound && read.requiredRound == PendingRead.NO_ROUND) {
@@ -204,6 +218,7 @@ public final class ReadQueue {
                     hasRequestedRound = true;
                 }
                 pendingWeight -= read.weight;
+                setBudgetBytes(read, 0);
                 advanceRead(read, isWithinBound, nowNanos);
             }
         }
@@ -223,13 +238,12 @@ public final class ReadQueue {
         if (missingSources != null && read.freshness.reflectsMinPositions(read.bounds)) {
             byte[] @Nullable [] stored = findRecords(read);
             if (stored == null) {
-                lookUpRecords(read);
+                lookUpRecords(read, nowNanos);
             } else {
                 answerRead(read, stored, isWithinBound || !missingSources.isEmpty(), missingSources, nowNanos);
             }
         } else if (nowNanos < read.request.deadlineNanos()) {
-            pendingWeight += read.weight;
-            blockedReads.add(read);
+            blockRead(read);
         } else if (missingSources != null) {
             read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica did not reach min_position in time");
         } else {
@@ -264,13 +278,37 @@ public final class ReadQueue {
         return stored;
     }
 
-    private void lookUpRecords(PendingRead read) {
+    /** A blocked read is outside the budget, so it keeps no records. */
+    private void blockRead(PendingRead read) {
+        read.checkpointedRecords = List.of();
+        read.checkpointIndex = -1;
+        pendingWeight += read.weight;
+        blockedReads.add(read);
+    }
+
+    private void setBudgetBytes(PendingRead read, long byteCount) {
+        budget.addBytes(byteCount - read.budgetBytes);
+        read.budgetBytes = byteCount;
+    }
+
+    private void lookUpRecords(PendingRead read, long nowNanos) {
+        long estimatedBytes = (long) read.prepared.getRecordKeys().length * RecordBudget.ESTIMATED_RECORD_BYTES;
+        if (!budget.hasRoom(estimatedBytes)) {
+            if (nowNanos < read.request.deadlineNanos()) {
+                blockRead(read);
+            } else {
+                read.request.refuse(ErrorCode.OVERLOADED, "the replica is reading too many stored records");
+            }
+            return;
+        }
+        setBudgetBytes(read, estimatedBytes);
         long checkpointIndex = checkpointer.getCheckpointIndex();
         pendingWeight += read.weight;
         storage.readRecords(List.of(read.prepared.getRecordKeys()), records -> {
             if (refusal != null) {
                 read.request.refuse(refusal);
             } else if (records == null) {
+                setBudgetBytes(read, 0);
                 pendingWeight -= read.weight;
                 read.request.refuse(ErrorCode.NO_QUORUM, "the replica cannot read its stored records");
             } else {
@@ -307,5 +345,6 @@ public final class ReadQueue {
             writer.writeList(missingSources, (source, out) -> out.writeVarLong(source));
         }
         writer.endLengthPrefix(prefixOffset);
+        polledAnswerBytes += writer.getSize() - prefixOffset;
     }
 }

@@ -186,8 +186,10 @@ public final class EntryProposer implements CommandLog {
         long index = raft.propose(openEntry.toByteArray());
         EntryAnswers answers = new EntryAnswers(openCommandCount);
         int weight = 0;
+        long budgetBytes = 0;
         for (PendingWrite write : openWrites) {
             weight += write.weight;
+            budgetBytes += write.budgetBytes;
             for (long latch : write.latches) {
                 openLatches.addLong(latch);
             }
@@ -195,7 +197,7 @@ public final class EntryProposer implements CommandLog {
                 answers.setRequest(write.commandIndex, write.request);
             }
         }
-        proposedEntries.add(new ProposedEntry(index, openLatches.toLongArray(), weight, answers));
+        proposedEntries.add(new ProposedEntry(index, openLatches.toLongArray(), weight, budgetBytes, answers));
         openCommandCount = 0;
         isOpenEntryLabelled = false;
         openWrites.clear();

@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.write;
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
 import com.nivaro.velocity.engine.context.ClusterClock;
 import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.RecordBudget;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.engine.host.PartitionStorage;
@@ -30,6 +31,7 @@ public final class Owner {
     private final ClusterClock clock;
     private final RaftReplica raft;
     private final PartitionState state;
+    private final RecordBudget.Account budget;
     private final RecordLookups lookups;
     private final RecordLatches latches;
     private final EntryProposer proposer;
@@ -42,6 +44,7 @@ public final class Owner {
 
     public Owner(
             ShardContext context,
+            int partition,
             RaftReplica raft,
             PartitionState state,
             PartitionStorage storage,
@@ -52,7 +55,8 @@ public final class Owner {
         clock = context.clock();
         this.raft = raft;
         this.state = state;
-        lookups = new RecordLookups(state, storage);
+        budget = context.writeBudget().openAccount();
+        lookups = new RecordLookups(state, storage, budget);
         latches = new RecordLatches(context.random().nextLong(), lookups::addWrite);
         proposer = new EntryProposer(context, raft, state, horizonLag, nowNanos);
         schemaUpdater = new SchemaUpdater(context.schemas(), state, proposer);
@@ -62,8 +66,9 @@ public final class Owner {
         digestOffset = state.getOffset();
         if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
             // This command precedes all others of the timeline. Tokens of lost writes wait until it moves the offset.
-            UUID timelineId =
+            UUID randomId =
                     new UUID(context.random().nextLong(), context.random().nextLong());
+            UUID timelineId = context.timelineIds().selectId(partition, randomId);
             proposer.addInternalCommand(entry -> state.writeForkCommand(timelineId, entry), nowNanos);
         }
     }
@@ -129,7 +134,7 @@ public final class Owner {
     public void applyEntry(long index, long epoch, byte[] payload, int offset) {
         ProposedEntry entry = proposer.removeProposedEntry(index);
         state.applyEntry(epoch, payload, offset, entry.answers());
-        completeWrites(entry.latches(), entry.weight());
+        completeWrites(entry.latches(), entry.weight(), entry.budgetBytes());
     }
 
     /** Answers every pending write, because ownership has ended. Only the proposed ones can still take effect. */
@@ -138,6 +143,7 @@ public final class Owner {
         proposer.forEachOpenWrite(redirection);
         lookups.forEachWrite(redirection);
         latches.forEachWaiter(redirection);
+        budget.close();
     }
 
     private void addCompletedWrites(long nowNanos) {
@@ -161,10 +167,11 @@ public final class Owner {
 
     private void refuseWrite(PendingWrite write, ErrorCode code, String message) {
         write.request.refuse(code, message);
-        completeWrites(write.latches, write.weight);
+        completeWrites(write.latches, write.weight, write.budgetBytes);
     }
 
-    private void completeWrites(long[] heldLatches, int weight) {
+    private void completeWrites(long[] heldLatches, int weight, long budgetBytes) {
+        budget.addBytes(-budgetBytes);
         pendingWeight -= weight;
         for (long latch : heldLatches) {
             latches.releaseLatch(latch);

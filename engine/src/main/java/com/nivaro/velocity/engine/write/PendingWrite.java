@@ -27,6 +27,9 @@ public final class PendingWrite {
     /** Whether a stored record is expected, as for a decision on an old event, so that its lookup reads the disk. */
     final boolean expectsRecord;
 
+    /** What it counts against the {@code RecordBudget}, from its lookup until its command is applied. */
+    long budgetBytes;
+
     /** The index of its command within the log entry. */
     int commandIndex;
 

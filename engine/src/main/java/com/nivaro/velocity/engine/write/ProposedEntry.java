@@ -6,6 +6,7 @@ package com.nivaro.velocity.engine.write;
  *
  * @param latches those of the writes behind its commands
  * @param weight the sum of their weights
+ * @param budgetBytes the sum of what they count against the {@code RecordBudget}
  * @param answers the requests among them that no follower answers
  */
-record ProposedEntry(long index, long[] latches, int weight, EntryAnswers answers) {}
+record ProposedEntry(long index, long[] latches, int weight, long budgetBytes, EntryAnswers answers) {}

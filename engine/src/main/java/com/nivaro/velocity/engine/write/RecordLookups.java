@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.write;
 
 import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.engine.context.RecordBudget;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.processor.PartitionState;
 import java.util.ArrayDeque;
@@ -13,7 +14,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the stored records of latched writes: at once if recent or filtered out, otherwise in batches off the shard's thread. */
+/**
+ * Finds the stored records of latched writes: at once if recent or filtered out, otherwise in batches off the shard's
+ * thread. Writes wait here while the {@link RecordBudget} is exhausted.
+ */
 final class RecordLookups {
     /** A batch that takes longer than this is reading the disk, so later writes do not wait for it. */
     private static final long SLOW_BATCH_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
@@ -26,7 +30,9 @@ final class RecordLookups {
     private final PartitionState state;
     private final PartitionStorage storage;
     private final Set<PendingWrite> runningWrites = new LinkedHashSet<>();
-    private final List<PendingWrite> latchedWrites = new ArrayList<>();
+    private final RecordBudget.Account budget;
+    private final WriteSizes sizes;
+    private final ArrayDeque<PendingWrite> latchedWrites = new ArrayDeque<>();
 
     private final ArrayDeque<PendingWrite> completed = new ArrayDeque<>();
 
@@ -34,7 +40,9 @@ final class RecordLookups {
     private int runningBatchCount;
     private long lastStartNanos;
 
-    RecordLookups(PartitionState state, PartitionStorage storage) {
+    RecordLookups(PartitionState state, PartitionStorage storage, RecordBudget.Account budget) {
+        this.budget = budget;
+        sizes = new WriteSizes(state);
         this.state = state;
         this.storage = storage;
     }
@@ -42,7 +50,7 @@ final class RecordLookups {
     void addWrite(PendingWrite write) {
         latchedWrites.add(write);
 
-        if (latchedWrites.size() == PREFETCH_COUNT) {
+        if (latchedWrites.size() >= PREFETCH_COUNT && canStartLookup()) {
             lookUpLatchedWrites();
         }
     }
@@ -69,7 +77,7 @@ final class RecordLookups {
     /** Returns the next write whose records are all known and current, or null. Its command must be written at once. */
     @Nullable
     PendingWrite pollCompleted() {
-        if (completed.isEmpty() && !latchedWrites.isEmpty()) {
+        while (completed.isEmpty() && canStartLookup()) {
             lookUpLatchedWrites();
         }
         PendingWrite write = completed.poll();
@@ -82,7 +90,7 @@ final class RecordLookups {
 
     /** Returns whether {@link #pollCompleted} has work to do. */
     boolean hasCompleted() {
-        return !completed.isEmpty() || !latchedWrites.isEmpty();
+        return !completed.isEmpty() || canStartLookup();
     }
 
     void forEachWrite(Consumer<PendingWrite> action) {
@@ -92,9 +100,32 @@ final class RecordLookups {
         queuedWrites.forEach(action);
     }
 
+    private boolean canStartLookup() {
+        return !latchedWrites.isEmpty() && budget.hasRoom(0);
+    }
+
     private void lookUpLatchedWrites() {
-        lookUpInMemory(latchedWrites);
-        latchedWrites.clear();
+        int count = Math.min(latchedWrites.size(), budget.isExhausted() ? 1 : PREFETCH_COUNT);
+        List<PendingWrite> writes = new ArrayList<>(count);
+        while (writes.size() < count) {
+            writes.add(latchedWrites.remove());
+        }
+        lookUpInMemory(writes);
+    }
+
+    /** Counts the records that {@code write} holds, those that it will read if {@code needsStorage}, and its answer. */
+    private void updateBudget(PendingWrite write, boolean needsStorage) {
+        long byteCount = sizes.estimateAnswerBytes(write);
+        for (int index = 0; index < write.keys.length; index++) {
+            byte[] value = write.stored[index];
+            if (value != null) {
+                byteCount += value.length;
+            } else if (needsStorage) {
+                byteCount += sizes.estimateRecordBytes(write.keys[index]);
+            }
+        }
+        budget.addBytes(byteCount - write.budgetBytes);
+        write.budgetBytes = byteCount;
     }
 
     /**
@@ -122,6 +153,7 @@ final class RecordLookups {
 
     private void continueLookup(PendingWrite write, boolean needsStorage) {
         write.checkpointCount = state.getCompletedCheckpointCount();
+        updateBudget(write, needsStorage);
         if (!needsStorage) {
             completed.add(write);
         } else if (write.expectsRecord) {
@@ -172,6 +204,7 @@ final class RecordLookups {
                     write.stored[index] = values.get(valueIndex++);
                 }
             }
+            updateBudget(write, false);
             runningWrites.remove(write);
             completed.add(write);
         }

@@ -54,7 +54,7 @@ public final class HashAggregates {
         }
     }
 
-    static boolean returnsText(AggregateDefinition aggregate) {
+    public static boolean returnsText(AggregateDefinition aggregate) {
         return aggregate.getValueClass() == String.class;
     }
 

@@ -35,6 +35,8 @@ final class ApiHandler {
     private final RouteAccess access;
     private final HttpMetrics metrics;
     private final Readiness readiness;
+    private final FeedCallLimiter feedCalls =
+            new FeedCallLimiter(Runtime.getRuntime().maxMemory());
 
     ApiHandler(VelocityClient client, RouteAccess access, HttpMetrics metrics, Readiness readiness) {
         this.metrics = metrics;
@@ -201,7 +203,10 @@ final class ApiHandler {
         String cursor = target.getValue("after");
         int limit = (int) target.getLong(
                 "limit", 1, VelocityClient.MAX_OUTCOME_PAGE_SIZE, VelocityClient.DEFAULT_OUTCOME_PAGE_SIZE);
-        return client.readOutcomesAsync(stream, "".equals(cursor) ? null : cursor, limit, getReadOptions(target));
+        ReadOptions options = getReadOptions(target);
+        return feedCalls.submitCall(
+                target.getTimeout(DEFAULT_TIMEOUT_MILLIS),
+                () -> client.readOutcomesAsync(stream, "".equals(cursor) ? null : cursor, limit, options));
     }
 
     /** The default timeout grows by one millisecond per event of a batch. */
