@@ -44,7 +44,7 @@ public final class FeedRecordTarget implements FuzzTarget {
     @Override
     public void runInput(byte[] input) {
         try {
-            byte[] outcome = FeedRecord.findOutcome(input, Long.MIN_VALUE);
+            byte[] outcome = FeedRecord.findOutcome("charges", input, Long.MIN_VALUE);
             if (outcome != null && outcome.length > 0) {
                 OutcomeRecord.writeOutcome(outcome, new ByteWriter());
             }

@@ -11,23 +11,32 @@ import java.util.stream.IntStream;
  * @param metadataTimeline the {@linkplain Timelines timeline} in which the metadata group has committed this state
  * @param highestTimeline the highest in which any group has had an owner
  * @param unservedPartitions those that have had no owner since the cluster was restored from a backup
+ * @param restoreOrigin stored only if it is not {@link RestoreOrigin#NONE}, which takes the second feature level
  */
-public record ServiceHistory(long metadataTimeline, long highestTimeline, List<Integer> unservedPartitions) {
-    public static final ServiceHistory INITIAL = new ServiceHistory(0, 0, List.of());
+public record ServiceHistory(
+        long metadataTimeline, long highestTimeline, List<Integer> unservedPartitions, RestoreOrigin restoreOrigin) {
+    public static final ServiceHistory INITIAL = new ServiceHistory(0, 0, List.of(), RestoreOrigin.NONE);
 
-    public static ServiceHistory createRestored(int partitionCount) {
+    public static ServiceHistory createRestored(int partitionCount, RestoreOrigin origin) {
         return new ServiceHistory(
-                0, 0, IntStream.range(0, partitionCount).boxed().toList());
+                0, 0, IntStream.range(0, partitionCount).boxed().toList(), origin);
     }
 
     static ServiceHistory read(ByteReader reader) {
-        return new ServiceHistory(reader.readVarLong(), reader.readVarLong(), reader.readList(ByteReader::readVarInt));
+        return new ServiceHistory(
+                reader.readVarLong(),
+                reader.readVarLong(),
+                reader.readList(ByteReader::readVarInt),
+                reader.hasRemaining() ? RestoreOrigin.read(reader) : RestoreOrigin.NONE);
     }
 
     void write(ByteWriter writer) {
         writer.writeVarLong(metadataTimeline)
                 .writeVarLong(highestTimeline)
                 .writeList(unservedPartitions, (partition, out) -> out.writeVarLong(partition));
+        if (!restoreOrigin.equals(RestoreOrigin.NONE)) {
+            restoreOrigin.write(writer);
+        }
     }
 
     /** Returns an epoch whose timeline the next accepted data loss of any group must exceed. */

@@ -25,7 +25,9 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
         SchemaState state = SchemaState.readState(client);
         Schema latest = state.latest();
         if (version == null && latest.getRollbackVersion() == 0) {
-            throw new IllegalArgumentException("there is nothing to roll back: no version had other declarations");
+            throw new IllegalArgumentException(
+                    "there is nothing to roll back: no version with other declarations is recorded; name one with "
+                            + VERSION_OPTION);
         }
         long targetVersion = Objects.requireNonNullElse(version, latest.getRollbackVersion());
         String text = RollbackText.createText(

@@ -36,6 +36,8 @@ final class DecisionApplier {
                     + " reads, or further behind the cluster time than its sliding window allows, so the event cannot be checked against its own period";
 
     private final int streamId;
+    private final String streamName;
+    private final PartitionComponents components;
     private final ApplyProgress progress;
     private final RecentRecords records;
     private final KeyStateUpdates updates;
@@ -54,7 +56,9 @@ final class DecisionApplier {
 
     DecisionApplier(StreamDefinition stream, PartitionComponents components, EventApplier events) {
         this.events = events;
+        this.components = components;
         streamId = stream.id();
+        streamName = stream.name();
         progress = components.progress();
         records = components.records();
         updates = components.stateUpdates();
@@ -168,16 +172,16 @@ final class DecisionApplier {
 
         ByteWriter answer = sink == null ? null : sink.beginAnswer();
         if (answer != null) {
+            CompactOutcome compact = CompactOutcome.decode(outcome.getArray(), 0);
             byte[] decisionId =
-                    DecisionBody.computeAppendDecisionId(payload, start, recordKeyEnd, append.getSentTime());
-            CompactOutcome.decode(outcome.getArray(), 0)
-                    .writeOutcome(
-                            progress.getEpoch(),
-                            progress.getOffset(),
-                            progress.getLogTime(),
-                            body,
-                            decisionId,
-                            answer.writeBoolean(false));
+                    compact.computeAppendDecisionId(streamName, payload, start, recordKeyEnd, append.getSentTime());
+            compact.writeOutcome(
+                    progress.getEpoch(),
+                    progress.getOffset(),
+                    progress.getLogTime(),
+                    body,
+                    decisionId,
+                    answer.writeBoolean(false));
         }
         events.aggregateEvent(payload, start, key, append, isRejected ? null : event, answer);
         if (sink != null && answer != null) {
@@ -226,7 +230,13 @@ final class DecisionApplier {
         }
         outcome.clear();
         CompactOutcome.write(
-                body, verdict.reason(), isLegacy ? null : evaluator.loadParameters(body), eventValues, state, outcome);
+                body,
+                verdict.reason(),
+                isLegacy ? null : evaluator.loadParameters(body),
+                eventValues,
+                state,
+                components.getSchema().hasNamedDecisionIds(streamId),
+                outcome);
     }
 
     private void loadState(DecisionBody body, ByteReader command) {

@@ -4,7 +4,6 @@ import com.nivaro.velocity.processor.expression.Expression;
 import com.nivaro.velocity.processor.expression.ValueType;
 import com.nivaro.velocity.processor.window.CalendarWindow;
 import com.nivaro.velocity.processor.window.TimeWindow;
-import com.nivaro.velocity.processor.window.TimeZoneRules;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
@@ -34,31 +33,40 @@ public final class SchemaCodec {
     private SchemaCodec() {}
 
     public static void writeSchema(CompiledSchema schema, ByteWriter writer) {
-        writeStreams(schema.streams(), writer);
+        writeSchema(schema, TimeZoneTable.INLINE, writer);
+    }
+
+    public static void writeSchema(CompiledSchema schema, TimeZoneTable zones, ByteWriter writer) {
+        writeStreams(schema.streams(), zones, writer);
         writer.writeLong(schema.fingerprint()).writeList(schema.defects(), (defect, out) -> out.writeString(defect));
     }
 
     public static CompiledSchema readSchema(ByteReader reader) {
-        return new CompiledSchema(readStreams(reader), reader.readLong(), reader.readList(ByteReader::readString));
+        return readSchema(reader, TimeZoneTable.INLINE);
     }
 
-    public static void writeStreams(List<StreamDefinition> streams, ByteWriter writer) {
-        writer.writeByte(VERSION).writeList(streams, SchemaCodec::writeStream);
+    public static CompiledSchema readSchema(ByteReader reader, TimeZoneTable zones) {
+        return new CompiledSchema(
+                readStreams(reader, zones), reader.readLong(), reader.readList(ByteReader::readString));
     }
 
-    public static List<StreamDefinition> readStreams(ByteReader reader) {
+    public static void writeStreams(List<StreamDefinition> streams, TimeZoneTable zones, ByteWriter writer) {
+        writer.writeByte(VERSION).writeList(streams, (stream, out) -> writeStream(stream, zones, out));
+    }
+
+    public static List<StreamDefinition> readStreams(ByteReader reader, TimeZoneTable zones) {
         int version = reader.readByte();
         if (version != VERSION) {
             throw new MalformedDataException(
                     "the compiled schema has format version=%s, but this release reads version=%s"
                             .formatted(version, VERSION));
         }
-        List<StreamDefinition> streams = FieldCodec.readIndexed(reader, id -> readStream(reader, id));
+        List<StreamDefinition> streams = FieldCodec.readIndexed(reader, id -> readStream(reader, id, zones));
         FieldCodec.requireValid(!streams.isEmpty(), "list of streams");
         return streams;
     }
 
-    public static void writeAggregate(AggregateDefinition aggregate, ByteWriter writer) {
+    public static void writeAggregate(AggregateDefinition aggregate, TimeZoneTable zones, ByteWriter writer) {
         writer.writeString(aggregate.name()).writeEnum(aggregate.function());
         if (aggregate.field() != null) {
             writer.writeVarLong(aggregate.field().id());
@@ -70,17 +78,18 @@ public final class SchemaCodec {
             writer.writeByte(
                     filter.isLegacy() ? FILTER_LEGACY : filter.usesStandardComparisons() ? FILTER_STANDARD : 0);
         }
-        writeWindow(aggregate.window(), writer);
+        writeWindow(aggregate.window(), zones, writer);
         writer.writeVarLong(aggregate.cap());
     }
 
     /** {@code fields} are those of the aggregate's stream. */
-    public static AggregateDefinition readAggregate(ByteReader reader, List<FieldDefinition> fields) {
+    public static AggregateDefinition readAggregate(
+            ByteReader reader, List<FieldDefinition> fields, TimeZoneTable zones) {
         String name = reader.readString();
         AggregateFunction function = reader.readEnum(AggregateFunction.class);
         FieldDefinition field = function == AggregateFunction.COUNT ? null : FieldCodec.readReference(reader, fields);
         EventFilter filter = reader.readBoolean() ? readFilter(reader, fields) : null;
-        return new AggregateDefinition(name, function, field, filter, readWindow(reader), reader.readVarInt());
+        return new AggregateDefinition(name, function, field, filter, readWindow(reader, zones), reader.readVarInt());
     }
 
     private static EventFilter readFilter(ByteReader reader, List<FieldDefinition> fields) {
@@ -91,10 +100,10 @@ public final class SchemaCodec {
         return EventFilter.create(source, condition, fields, rules == FILTER_LEGACY, rules == FILTER_STANDARD);
     }
 
-    private static void writeStream(StreamDefinition stream, ByteWriter writer) {
+    private static void writeStream(StreamDefinition stream, TimeZoneTable zones, ByteWriter writer) {
         writer.writeString(stream.name())
                 .writeList(stream.fields(), FieldCodec::writeField)
-                .writeList(stream.keys(), SchemaCodec::writeKey)
+                .writeList(stream.keys(), (key, out) -> writeKey(key, zones, out))
                 .writeList(stream.stateFields(), FieldCodec::writeField)
                 .writeList(stream.decisions(), DecisionCodec::writeDecision)
                 .writeVarLong(stream.requiredDecisionId() + 1L)
@@ -102,10 +111,11 @@ public final class SchemaCodec {
         stream.hashAlgorithm().write(writer);
     }
 
-    private static StreamDefinition readStream(ByteReader reader, int streamId) {
+    private static StreamDefinition readStream(ByteReader reader, int streamId, TimeZoneTable zones) {
         String name = reader.readString();
         List<FieldDefinition> fields = FieldCodec.readFields(reader);
-        List<KeyDefinition> keys = FieldCodec.readIndexed(reader, index -> readKey(reader, streamId, index, fields));
+        List<KeyDefinition> keys =
+                FieldCodec.readIndexed(reader, index -> readKey(reader, streamId, index, fields, zones));
         FieldCodec.requireValid(!keys.isEmpty(), "list of keys");
         List<FieldDefinition> stateFields = FieldCodec.readFields(reader);
         List<DecisionDefinition> decisions =
@@ -124,21 +134,22 @@ public final class SchemaCodec {
                 HashAlgorithm.read(reader));
     }
 
-    private static void writeKey(KeyDefinition key, ByteWriter writer) {
+    private static void writeKey(KeyDefinition key, TimeZoneTable zones, ByteWriter writer) {
         writer.writeString(key.name())
                 .writeList(key.fields(), (field, out) -> out.writeVarLong(field.id()))
-                .writeList(key.aggregates(), SchemaCodec::writeAggregate)
+                .writeList(key.aggregates(), (aggregate, out) -> writeAggregate(aggregate, zones, out))
                 .writeList(key.aggregateNames(), (name, out) -> out.writeString(name))
                 .writeBoolean(key.limitsValues());
     }
 
-    private static KeyDefinition readKey(ByteReader reader, int streamId, int index, List<FieldDefinition> fields) {
+    private static KeyDefinition readKey(
+            ByteReader reader, int streamId, int index, List<FieldDefinition> fields, TimeZoneTable zones) {
         KeyDefinition key = new KeyDefinition(
                 streamId,
                 index,
                 reader.readString(),
                 reader.readList(input -> FieldCodec.readReference(input, fields)),
-                reader.readList(input -> readAggregate(input, fields)),
+                reader.readList(input -> readAggregate(input, fields, zones)),
                 reader.readList(ByteReader::readString),
                 reader.readBoolean());
         FieldCodec.requireValid(
@@ -151,7 +162,7 @@ public final class SchemaCodec {
         return key;
     }
 
-    private static void writeWindow(TimeWindow window, ByteWriter writer) {
+    private static void writeWindow(TimeWindow window, TimeZoneTable zones, ByteWriter writer) {
         switch (window) {
             case TimeWindow.Sliding sliding ->
                 writer.writeByte(WINDOW_SLIDING)
@@ -159,12 +170,13 @@ public final class SchemaCodec {
                         .writeVarLong(sliding.resolutionMillis());
             case TimeWindow.Lifetime _ -> writer.writeByte(WINDOW_LIFETIME);
             case CalendarWindow calendar ->
-                calendar.getZone()
-                        .write(writer.writeByte(WINDOW_CALENDAR).writeByte(CALENDAR_UNITS.indexOf(calendar.getUnit())));
+                zones.writeZone(
+                        calendar.getZone(),
+                        writer.writeByte(WINDOW_CALENDAR).writeByte(CALENDAR_UNITS.indexOf(calendar.getUnit())));
         }
     }
 
-    private static TimeWindow readWindow(ByteReader reader) {
+    private static TimeWindow readWindow(ByteReader reader, TimeZoneTable zones) {
         int kind = reader.readByte();
         return switch (kind) {
             case WINDOW_SLIDING -> {
@@ -176,7 +188,7 @@ public final class SchemaCodec {
             }
             case WINDOW_LIFETIME -> new TimeWindow.Lifetime();
             case WINDOW_CALENDAR ->
-                new CalendarWindow(FieldCodec.readReference(reader, CALENDAR_UNITS), TimeZoneRules.read(reader));
+                new CalendarWindow(FieldCodec.readReference(reader, CALENDAR_UNITS), zones.readZone(reader));
             default -> throw new MalformedDataException("unknown window kind=%s".formatted(kind));
         };
     }

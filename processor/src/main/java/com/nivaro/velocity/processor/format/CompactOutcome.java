@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record CompactOutcome(byte[] array, int decisionId, int flags, int reasonOffset) {
     private static final int VERSION = 5;
     private static final int FLAG_DEFAULT_PARAMETERS = 1;
+    private static final int FLAG_NAMED_ID = 2;
 
     /** Returns whether the outcome at {@code offset} is compact, and not an {@link OutcomeRecord}. */
     static boolean isCompact(byte[] array, int offset) {
@@ -32,6 +33,7 @@ public record CompactOutcome(byte[] array, int decisionId, int flags, int reason
      *
      * @param parameters those of {@code body} with their defaults, or null to record them only as sent
      * @param event null for a decision without an event
+     * @param hasNamedId whether the decision id of a guarded append follows from its stream's name
      */
     public static void write(
             DecisionBody body,
@@ -39,9 +41,12 @@ public record CompactOutcome(byte[] array, int decisionId, int flags, int reason
             @Nullable FieldValues parameters,
             @Nullable FieldValues event,
             FieldValues state,
+            boolean hasNamedId,
             ByteWriter writer) {
         boolean hasDefaults = parameters != null && parameters.usesDefault();
-        writer.writeByte(VERSION).writeVarLong(body.decisionId()).writeByte(hasDefaults ? FLAG_DEFAULT_PARAMETERS : 0);
+        writer.writeByte(VERSION)
+                .writeVarLong(body.decisionId())
+                .writeByte((hasDefaults ? FLAG_DEFAULT_PARAMETERS : 0) | (hasNamedId ? FLAG_NAMED_ID : 0));
         int sentLength = body.array().length - body.parametersOffset();
         writer.writeString(reason)
                 .writeVarLong(sentLength)
@@ -53,6 +58,13 @@ public record CompactOutcome(byte[] array, int decisionId, int flags, int reason
         SizePrefix.endContent(writer, prefixOffset);
         writeMutableFields(event, writer);
         writeMutableFields(state, writer);
+    }
+
+    /** Returns the decision id of the guarded append whose record key is from {@code start} to {@code end}. */
+    public byte[] computeAppendDecisionId(String streamName, byte[] keyArray, int start, int end, long sentTime) {
+        return (flags & FLAG_NAMED_ID) == 0
+                ? DecisionBody.computeAppendDecisionId(keyArray, start, end, sentTime)
+                : DecisionBody.computeNamedAppendDecisionId(streamName, keyArray, start, end, sentTime);
     }
 
     boolean usesDefaultParameters() {

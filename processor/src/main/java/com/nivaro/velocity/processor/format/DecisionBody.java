@@ -26,6 +26,9 @@ public record DecisionBody(
     /** UTF-8 never contains this byte, so the id of a guarded append differs from that of every idempotency key. */
     private static final int APPEND_ID_PREFIX = 0xFF;
 
+    /** Nor does it contain this one. */
+    private static final int NAMED_APPEND_ID_PREFIX = 0xFE;
+
     /** Returns the body of a decision that guards the append of the event whose record key is {@code eventKey}. */
     public static DecisionBody forAppend(byte[] eventKey, int decisionId, byte[] parameters) {
         ByteWriter body = new ByteWriter();
@@ -124,7 +127,22 @@ public record DecisionBody(
      * sent, which may be {@link AppendCommand#NO_TIME}, tells apart events that reuse an expired id.
      */
     public static byte[] computeAppendDecisionId(byte[] array, int start, int end, long sentTime) {
-        ByteWriter identity = new ByteWriter().writeByte(APPEND_ID_PREFIX).writeBytes(array, start, end - start);
+        return hashIdentity(
+                new ByteWriter().writeByte(APPEND_ID_PREFIX).writeBytes(array, start, end - start), sentTime);
+    }
+
+    /**
+     * Like {@link #computeAppendDecisionId}, with {@code streamName} instead of the stream's id. A stream that a
+     * backup lacks can get another id when it is added again.
+     */
+    static byte[] computeNamedAppendDecisionId(String streamName, byte[] array, int start, int end, long sentTime) {
+        ByteReader key = new ByteReader(array, start, end - start);
+        RecordKeys.readStreamId(key);
+        ByteWriter identity = new ByteWriter().writeByte(NAMED_APPEND_ID_PREFIX).writeString(streamName);
+        return hashIdentity(identity.writeBytes(array, key.getOffset(), key.getRemaining()), sentTime);
+    }
+
+    private static byte[] hashIdentity(ByteWriter identity, long sentTime) {
         if (sentTime != AppendCommand.NO_TIME) {
             identity.writeVarLong(sentTime);
         }

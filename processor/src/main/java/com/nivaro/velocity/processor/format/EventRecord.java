@@ -121,7 +121,7 @@ public record EventRecord(
     }
 
     /** Returns the {@link OutcomeRecord} of the decision that guarded the append, or null if there was none. */
-    public byte @Nullable [] findOutcome(byte[] recordKey) {
+    public byte @Nullable [] findOutcome(String streamName, byte[] recordKey) {
         if ((flags & FLAG_OUTCOME) == 0) {
             return null;
         }
@@ -129,7 +129,7 @@ public record EventRecord(
             return Arrays.copyOfRange(array, outcomeOffset, fieldsOffset);
         }
         CompactOutcome outcome = CompactOutcome.decode(array, outcomeOffset);
-        byte[] decisionId = DecisionBody.computeAppendDecisionId(recordKey, 0, recordKey.length, getSentTime());
+        byte[] decisionId = outcome.computeAppendDecisionId(streamName, recordKey, 0, recordKey.length, getSentTime());
         return OutcomeRecord.encodeValue(epoch, offset, logTime, outcome.createBody(recordKey), decisionId, outcome);
     }
 

@@ -27,14 +27,14 @@ public final class FeedRecord {
     }
 
     /** Returns the {@link OutcomeRecord}, or null if it has expired. */
-    public static byte @Nullable [] findOutcome(byte @Nullable [] value, long expiredTime) {
+    public static byte @Nullable [] findOutcome(String streamName, byte @Nullable [] value, long expiredTime) {
         if (value == null || value.length == 0 || value[0] != EVENT_VERSION) {
             return value;
         }
         ByteReader reader = new ByteReader(value, 1, value.length - 1);
         byte[] eventKey = reader.readSizedBytes();
         EventRecord event = EventRecord.findRetained(reader.readBytes(reader.getRemaining()), expiredTime);
-        return event == null ? null : event.findOutcome(eventKey);
+        return event == null ? null : event.findOutcome(streamName, eventKey);
     }
 
     /** Returns the key of the span that contains outcome {@code index}: a feed key with a negative number. */

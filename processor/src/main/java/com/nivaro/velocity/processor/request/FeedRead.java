@@ -145,7 +145,7 @@ final class FeedRead implements PreparedRead {
     }
 
     private byte @Nullable [] findOutcome(byte @Nullable [] value) {
-        return FeedRecord.findOutcome(value, getExpiredTime());
+        return FeedRecord.findOutcome(getStream().name(), value, getExpiredTime());
     }
 
     private int getSpanLevel(int keyIndex) {

@@ -127,7 +127,7 @@ public record PreparedAppend(
     }
 
     private boolean repeatsRequest(EventRecord original, @Nullable DecisionBody guard) {
-        byte[] outcome = original.findOutcome(recordKey);
+        byte[] outcome = original.findOutcome(stream.name(), recordKey);
         return time == original.getSentTime()
                 && original.hasFields(fields)
                 && (outcome == null ? guard == null : guard != null && OutcomeRecord.hasBody(outcome, guard));
@@ -154,7 +154,7 @@ public record PreparedAppend(
     }
 
     private void writeDuplicate(EventRecord original, byte[] @Nullable [] stored, long timeMillis, ByteWriter entry) {
-        byte[] outcome = original.findOutcome(recordKey);
+        byte[] outcome = original.findOutcome(stream.name(), recordKey);
         int prefixOffset;
         if (excludesCurrent) {
             prefixOffset = CommandType.REPLAY_ANSWER.beginCommand(entry);

@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.definition.FieldCodec;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.SchemaCodec;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.definition.TimeZoneTable;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -95,7 +96,7 @@ public record AggregateHistory(List<Entry> entries) {
     }
 
     /** An aggregate is its index + 1 in the key's previous entry, or 0 and its definition. */
-    void write(ByteWriter writer) {
+    void write(TimeZoneTable zones, ByteWriter writer) {
         writer.writeVarLong(entries.size());
         for (int index = 0; index < entries.size(); index++) {
             Entry entry = entries.get(index);
@@ -112,14 +113,14 @@ public record AggregateHistory(List<Entry> entries) {
                 int previousIndex = needsName ? -1 : sameIndex;
                 out.writeVarLong(previousIndex + 1L);
                 if (previousIndex < 0) {
-                    SchemaCodec.writeAggregate(aggregate, out);
+                    SchemaCodec.writeAggregate(aggregate, zones, out);
                 }
             });
             writer.writeList(entry.rebuiltColumns, (column, out) -> out.writeVarLong(column));
         }
     }
 
-    static AggregateHistory read(ByteReader reader, List<StreamDefinition> streams) {
+    static AggregateHistory read(ByteReader reader, List<StreamDefinition> streams, TimeZoneTable zones) {
         List<Entry> entries = new ArrayList<>();
         for (int remainingCount = reader.readCount(); remainingCount > 0; remainingCount--) {
             long revision = reader.readVarLong();
@@ -141,7 +142,9 @@ public record AggregateHistory(List<Entry> entries) {
             List<AggregateDefinition> aggregates = reader.readList(input -> {
                 int reference = input.readVarInt();
                 FieldCodec.requireValid(reference <= previous.size(), "reference to an aggregate");
-                return reference == 0 ? SchemaCodec.readAggregate(input, stream.fields()) : previous.get(reference - 1);
+                return reference == 0
+                        ? SchemaCodec.readAggregate(input, stream.fields(), zones)
+                        : previous.get(reference - 1);
             });
             entries.add(new Entry(
                     revision, stream.id(), keyIndex, isInitial, aggregates, reader.readList(ByteReader::readVarInt)));

@@ -62,8 +62,12 @@ public final class Schema {
 
     /** Like {@link #parse}, for the next version. It also refuses a change that is unsafe for stored data. */
     public Schema parseSuccessor(SchemaSource nextSource, String sourceName) {
+        return parseSuccessor(nextSource, sourceName, SuccessorRules.SECOND_LEVEL);
+    }
+
+    public Schema parseSuccessor(SchemaSource nextSource, String sourceName, SuccessorRules rules) {
         CompiledSchema compiled = SchemaCompiler.compileSchema(nextSource.text(), sourceName, getStreams(), false);
-        return createRevision(nextSource, revision.addVersion(compiled, nextSource.backfills()), firstVersion);
+        return createRevision(nextSource, revision.addVersion(compiled, nextSource.backfills(), rules), firstVersion);
     }
 
     /** Returns a revision that the cluster has stored: any compiled one, or the next version as 0.1.0 stored it. */
@@ -162,6 +166,17 @@ public final class Schema {
     /** Returns the last version that served with other declarations, and still does if this one is pending; or 0. */
     public long getRollbackVersion() {
         return revision.rollbackVersion();
+    }
+
+    /** Returns whether the next rollback returns to {@code version}, or the one after a pending version is cancelled. */
+    public boolean isRollbackTarget(long version) {
+        return version == getRollbackVersion()
+                || version == revision.extension().earlierRollbackVersion();
+    }
+
+    /** Returns whether the decision ids of the stream's guarded appends follow from its name. This never changes. */
+    public boolean hasNamedDecisionIds(int streamId) {
+        return revision.extension().namedStreamIds().contains(streamId);
     }
 
     public boolean isPending() {

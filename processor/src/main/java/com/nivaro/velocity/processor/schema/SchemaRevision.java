@@ -6,9 +6,11 @@ import com.nivaro.velocity.processor.definition.FieldCodec;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.SchemaCodec;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
+import com.nivaro.velocity.processor.definition.TimeZoneTable;
 import com.nivaro.velocity.protocol.SchemaReadiness.ColumnReference;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -34,8 +36,15 @@ record SchemaRevision(
         CompiledSchema serving,
         @Nullable CompiledSchema pending,
         AggregateHistory history,
+        RevisionExtension extension,
         long nextNumber) {
     private static final int FORMAT_VERSION = 1;
+
+    /** Adds the {@link RevisionExtension}, and shares the time zones. Release 0.2.0 cannot read it. */
+    private static final int SECOND_FORMAT_VERSION = 2;
+
+    /** A smaller revision with an empty extension keeps the first format. */
+    private static final int MAX_FIRST_FORMAT_BYTES = 64 << 10;
 
     private SchemaRevision(
             long version,
@@ -44,8 +53,9 @@ record SchemaRevision(
             long rollbackVersion,
             CompiledSchema serving,
             @Nullable CompiledSchema pending,
-            AggregateHistory history) {
-        this(version, number, backfillNumber, rollbackVersion, serving, pending, history, number + 1);
+            AggregateHistory history,
+            RevisionExtension extension) {
+        this(version, number, backfillNumber, rollbackVersion, serving, pending, history, extension, number + 1);
     }
 
     static SchemaRevision createFirst(CompiledSchema declared) {
@@ -56,12 +66,13 @@ record SchemaRevision(
                 0,
                 declared,
                 null,
-                AggregateHistory.EMPTY.addRevision(1, declared.streams(), KeyDefinition::aggregates));
+                AggregateHistory.EMPTY.addRevision(1, declared.streams(), KeyDefinition::aggregates),
+                RevisionExtension.NONE);
     }
 
     SchemaRevision withNextNumber(long newNextNumber) {
         return new SchemaRevision(
-                version, number, backfillNumber, rollbackVersion, serving, pending, history, newNextNumber);
+                version, number, backfillNumber, rollbackVersion, serving, pending, history, extension, newNextNumber);
     }
 
     CompiledSchema getDeclared() {
@@ -69,11 +80,13 @@ record SchemaRevision(
     }
 
     /** Returns the next version, which is pending if it has to wait for aggregates. It replaces a pending one. */
-    SchemaRevision addVersion(CompiledSchema compiled, boolean backfills) {
+    SchemaRevision addVersion(CompiledSchema compiled, boolean backfills, SuccessorRules rules) {
         CompiledSchema declared = adoptSpellings(compiled);
+        RevisionExtension nextExtension = extension.addVersion(
+                rules, serving.streams().size(), declared.streams().size());
         Transition transition = new Transition(serving.streams(), declared.streams());
         if (transition.listAwaitedKeys(history).isEmpty()) {
-            return addServingVersion(declared, backfills);
+            return addServingVersion(declared, backfills, nextExtension);
         }
         List<StreamDefinition> interim = transition.listInterimStreams();
         return new SchemaRevision(
@@ -88,19 +101,44 @@ record SchemaRevision(
                         declared.streams(),
                         key -> Stream.of(interim.get(key.streamId()).keys().get(key.index()), key)
                                 .flatMap(either -> either.aggregates().stream())
-                                .toList()));
+                                .toList()),
+                pending == null ? nextExtension.withEarlierRollbackVersion(rollbackVersion) : nextExtension);
     }
 
     /** Returns the next version, which serves at once and with its own spellings, as every version of 0.1.0 did. */
     SchemaRevision addServingVersion(CompiledSchema declared, boolean backfills) {
+        return addServingVersion(declared, backfills, extension);
+    }
+
+    private SchemaRevision addServingVersion(
+            CompiledSchema declared, boolean backfills, RevisionExtension nextExtension) {
         return new SchemaRevision(
                 version + 1,
                 nextNumber,
                 backfills ? nextNumber : backfillNumber,
-                pending == null && declared.fingerprint() != serving.fingerprint() ? version : rollbackVersion,
+                selectRollbackVersion(declared),
                 declared,
                 null,
-                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates));
+                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates),
+                nextExtension.withEarlierRollbackVersion(0));
+    }
+
+    /** Returns the rollback version once {@code declared} serves. Cancelling a pending version changes no declaration. */
+    private long selectRollbackVersion(CompiledSchema declared) {
+        boolean hasSameText = declared.fingerprint() == serving.fingerprint();
+        if (pending == null) {
+            return hasSameText ? rollbackVersion : version;
+        }
+        // The fields that the pending version has added serve already, but are not in the fingerprint.
+        return hasSameText || Arrays.equals(encodeStreams(declared), encodeStreams(serving))
+                ? extension.earlierRollbackVersion()
+                : rollbackVersion;
+    }
+
+    private static byte[] encodeStreams(CompiledSchema schema) {
+        ByteWriter writer = new ByteWriter();
+        SchemaCodec.writeStreams(schema.streams(), TimeZoneTable.createShared(), writer);
+        return writer.toByteArray();
     }
 
     /** A partition that has missed the pending revision has no events in the new columns, so it backfills them. */
@@ -113,26 +151,46 @@ record SchemaRevision(
                 rollbackVersion,
                 declared,
                 null,
-                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates));
+                history.addRevision(nextNumber, declared.streams(), KeyDefinition::aggregates),
+                extension.withEarlierRollbackVersion(0));
     }
 
     SchemaRevision rebuildColumns(Collection<ColumnReference> columns) {
         AggregateHistory rebuilt = history.addRebuild(nextNumber, serving.streams(), columns);
-        return new SchemaRevision(version, nextNumber, nextNumber, rollbackVersion, serving, pending, rebuilt);
+        return new SchemaRevision(
+                version, nextNumber, nextNumber, rollbackVersion, serving, pending, rebuilt, extension);
     }
 
     byte[] encode() {
-        ByteWriter writer = new ByteWriter().writeByte(FORMAT_VERSION);
+        if (extension.isEmpty()) {
+            byte[] encoded = encodeFormat(FORMAT_VERSION);
+            if (!extension.isAllowed() || encoded.length <= MAX_FIRST_FORMAT_BYTES) {
+                return encoded;
+            }
+        }
+        return encodeFormat(SECOND_FORMAT_VERSION);
+    }
+
+    private static TimeZoneTable createZoneTable(int formatVersion) {
+        return formatVersion == FORMAT_VERSION ? TimeZoneTable.INLINE : TimeZoneTable.createShared();
+    }
+
+    private byte[] encodeFormat(int formatVersion) {
+        TimeZoneTable zones = createZoneTable(formatVersion);
+        ByteWriter writer = new ByteWriter().writeByte(formatVersion);
         writer.writeVarLong(version)
                 .writeVarLong(number)
                 .writeVarLong(backfillNumber)
                 .writeVarLong(rollbackVersion);
-        SchemaCodec.writeSchema(serving, writer);
+        SchemaCodec.writeSchema(serving, zones, writer);
         writer.writeBoolean(pending != null);
         if (pending != null) {
-            SchemaCodec.writeSchema(pending, writer);
+            SchemaCodec.writeSchema(pending, zones, writer);
         }
-        history.write(writer);
+        history.write(zones, writer);
+        if (formatVersion == SECOND_FORMAT_VERSION) {
+            extension.write(writer);
+        }
         return writer.toByteArray();
     }
 
@@ -140,17 +198,22 @@ record SchemaRevision(
     static SchemaRevision decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
         int formatVersion = reader.readByte();
-        FieldCodec.requireValid(formatVersion == FORMAT_VERSION, "format version=" + formatVersion);
+        FieldCodec.requireValid(
+                formatVersion == FORMAT_VERSION || formatVersion == SECOND_FORMAT_VERSION,
+                "format version=" + formatVersion);
+        TimeZoneTable zones = createZoneTable(formatVersion);
         long version = reader.readVarLong();
         long number = reader.readVarLong();
         long backfillNumber = reader.readVarLong();
         long rollbackVersion = reader.readVarLong();
-        CompiledSchema serving = SchemaCodec.readSchema(reader);
-        CompiledSchema pending = reader.readBoolean() ? SchemaCodec.readSchema(reader) : null;
-        AggregateHistory history = AggregateHistory.read(reader, serving.streams());
+        CompiledSchema serving = SchemaCodec.readSchema(reader, zones);
+        CompiledSchema pending = reader.readBoolean() ? SchemaCodec.readSchema(reader, zones) : null;
+        AggregateHistory history = AggregateHistory.read(reader, serving.streams(), zones);
+        RevisionExtension extension =
+                formatVersion == FORMAT_VERSION ? RevisionExtension.NONE : RevisionExtension.read(reader);
         reader.requireEnd();
-        SchemaRevision revision =
-                new SchemaRevision(version, number, backfillNumber, rollbackVersion, serving, pending, history);
+        SchemaRevision revision = new SchemaRevision(
+                version, number, backfillNumber, rollbackVersion, serving, pending, history, extension);
         FieldCodec.requireValid(
                 history.coversStreams(serving.streams())
                         && history.coversStreams(revision.getDeclared().streams())

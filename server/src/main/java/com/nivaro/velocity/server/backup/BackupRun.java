@@ -8,6 +8,7 @@ import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
+import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -139,11 +140,11 @@ public final class BackupRun {
         runStep(ticket, BackupStep.PREPARE, nodeIds);
         runStep(ticket, BackupStep.BEGIN, nodeIds);
         runStep(ticket, BackupStep.END_DELIVERIES, nodeIds);
-        List<SchemaSource> schemas = getResult(client.getMetadataAsync()).schemas();
+        MetadataState metadata = getResult(client.getMetadataAsync());
         Instant cutTime = getResult(client.readClusterTimeAsync(stepTimeout));
         runStep(ticket, BackupStep.END_WRITES, nodeIds);
         long totalBytes = runStep(ticket, BackupStep.END_BINDINGS, nodeIds);
-        requireNoLaterRevision(schemas);
+        requireNoLaterRevision(metadata.schemas());
 
         target.writeSources(nodeIds);
         var download =
@@ -164,7 +165,7 @@ public final class BackupRun {
                 target.findNextSequence(),
                 cutTime,
                 BackupSettings.decode(results.getFirst().settings())
-                        .withSchemas(schemas)
+                        .withMetadata(metadata)
                         .encode(),
                 results.stream().map(BackupReceiver.Result::files).toList());
         target.commitBackup(catalog);

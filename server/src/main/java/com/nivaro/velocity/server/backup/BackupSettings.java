@@ -1,26 +1,40 @@
 package com.nivaro.velocity.server.backup;
 
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.RestoreOrigin;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.config.ConfigException;
 import com.nivaro.velocity.server.config.NodeConfig;
 import java.util.List;
 
-/** What a backup records about its cluster, apart from the partitions. It never holds the secret itself. */
-public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
+/**
+ * What a backup records about its cluster, apart from the partitions. It never holds the secret itself.
+ *
+ * @param isSecondLevel whether the cluster had that feature level; otherwise release 0.2.0 can read the settings
+ */
+public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas, boolean isSecondLevel) {
     private static final int FORMAT_VERSION = 2;
+    private static final int SECOND_LEVEL_FORMAT_VERSION = 3;
+
+    /** Returns the settings that a node sends. {@link #withMetadata} completes them. */
+    public BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
+        this(secretFingerprint, schemas, false);
+    }
 
     public static BackupSettings decode(byte[] encoded) {
         ByteReader reader = new ByteReader(encoded);
         int version = reader.readByte();
-        if (version != FORMAT_VERSION) {
-            throw new MalformedDataException("the backup's settings have version=%s, but this release reads %s"
-                    .formatted(version, FORMAT_VERSION));
+        if (version != FORMAT_VERSION && version != SECOND_LEVEL_FORMAT_VERSION) {
+            throw new MalformedDataException("the backup's settings have version=%s, but this release reads %s and %s"
+                    .formatted(version, FORMAT_VERSION, SECOND_LEVEL_FORMAT_VERSION));
         }
-        BackupSettings settings = new BackupSettings(reader.readLong(), reader.readList(SchemaSource::read));
+        BackupSettings settings = new BackupSettings(
+                reader.readLong(), reader.readList(SchemaSource::read), version == SECOND_LEVEL_FORMAT_VERSION);
         reader.requireEnd();
         if (settings.schemas.isEmpty()) {
             throw new MalformedDataException("the backup's settings have no schema");
@@ -39,12 +53,22 @@ public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas)
     }
 
     public BackupSettings withSchemas(List<SchemaSource> newSchemas) {
-        return new BackupSettings(secretFingerprint, newSchemas);
+        return new BackupSettings(secretFingerprint, newSchemas, isSecondLevel);
+    }
+
+    BackupSettings withMetadata(MetadataState state) {
+        return new BackupSettings(
+                secretFingerprint, state.schemas(), state.featureLevels().activeLevel() >= FeatureRange.SECOND_LEVEL);
+    }
+
+    /** Describes this backup for a cluster whose secret has {@code restoredFingerprint}. No secret has 0. */
+    public RestoreOrigin createOrigin(long restoredFingerprint) {
+        return new RestoreOrigin(!isSecondLevel, secretFingerprint != 0 && secretFingerprint != restoredFingerprint);
     }
 
     public byte[] encode() {
         return new ByteWriter()
-                .writeByte(FORMAT_VERSION)
+                .writeByte(isSecondLevel ? SECOND_LEVEL_FORMAT_VERSION : FORMAT_VERSION)
                 .writeLong(secretFingerprint)
                 .writeList(schemas, SchemaSource::write)
                 .toByteArray();

@@ -86,7 +86,8 @@ record LossRecovery(long timeline, Observations observations) {
         return new ServiceHistory(
                 timeline,
                 Math.max(history.highestTimeline(), Math.max(timeline, reportedTimeline)),
-                List.copyOf(unservedPartitions));
+                List.copyOf(unservedPartitions),
+                history.restoreOrigin());
     }
 
     private Set<Integer> listOwnedPartitions(long minLossCount) {

@@ -44,7 +44,7 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal("the change is based on schema version=%s, but the cluster has version=%s; run it again"
                     .formatted(baseVersion, sources.size()));
         }
-        Schema next = compileVersion(resolveLatest(state), command, sources);
+        Schema next = compileVersion(state, command);
         if (state.featureLevels().activeLevel() < FeatureRange.SECOND_LEVEL && hasFilterOfSecondLevel(next)) {
             throw createRefusal(
                     command.sourceName()
@@ -84,14 +84,15 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
         }
         sources.add(new SchemaSource(
                 declared.text(), declared.backfills(), next.getSource().compiled()));
-        compactVersions(sources, next.getRollbackVersion());
+        compactVersions(sources, next);
         return state.withSchemas(sources);
     }
 
-    private Schema compileVersion(Schema latest, MetadataCommand.ApplySchema command, List<SchemaSource> sources) {
+    private Schema compileVersion(MetadataState state, MetadataCommand.ApplySchema command) {
+        Schema latest = resolveLatest(state);
         Schema next;
         try {
-            next = latest.parseSuccessor(command.source(), command.sourceName());
+            next = latest.parseSuccessor(command.source(), command.sourceName(), DecisionIdRules.selectRules(state));
         } catch (SchemaException mistake) {
             throw createRefusal(String.valueOf(mistake.getMessage()));
         } catch (RuntimeException | StackOverflowError failure) {
@@ -101,7 +102,11 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
             throw createRefusal(
                     command.sourceName() + ": sensitive: true needs a cluster that was created with secret_file");
         }
-        new SchemaEffects(latest, next, command.allowedRisks(), List.of(), new DeclaredRetentions(sources))
+        String idRefusal = DecisionIdRules.findRefusal(state, latest, next);
+        if (idRefusal != null) {
+            throw createRefusal(command.sourceName() + ": " + idRefusal);
+        }
+        new SchemaEffects(latest, next, command.allowedRisks(), List.of(), new DeclaredRetentions(state.schemas()))
                 .requireAllowed();
         return next.isPending() && command.allowedRisks().contains(SchemaRisk.REFUSALS) ? next.completeSwitch() : next;
     }
@@ -115,14 +120,15 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
     }
 
     /** A new partition starts at version 1, which therefore stays whole. */
-    private static void compactVersions(List<SchemaSource> sources, long rollbackVersion) {
+    private static void compactVersions(List<SchemaSource> sources, Schema latest) {
         long textLength = 0;
         for (int version = sources.size() - 1; version > 1; version--) {
             SchemaSource source = sources.get(version - 1);
             textLength += source.text().length();
             boolean isRecent =
                     sources.size() - version < MAX_RETAINED_TEXT_COUNT && textLength <= MAX_RETAINED_TEXT_LENGTH;
-            sources.set(version - 1, isRecent || version == rollbackVersion ? source.withoutCompiled() : COMPACTED);
+            sources.set(
+                    version - 1, isRecent || latest.isRollbackTarget(version) ? source.withoutCompiled() : COMPACTED);
         }
     }
 

@@ -207,7 +207,9 @@ public final class NodeRestore {
                 RecoveryPoint.EMPTY,
                 MetadataState.createInitial(layout, config.schemaText())
                         .withSchemas(settings.schemas())
-                        .withServiceHistory(ServiceHistory.createRestored(layout.getPartitionCount()))
+                        .withServiceHistory(ServiceHistory.createRestored(
+                                layout.getPartitionCount(),
+                                settings.createOrigin(config.security().getSecretFingerprint())))
                         .withInitialMembersChecksum(incarnation.hashCode()));
         if (isIdNew) {
             new MetadataFile(directory.getMetadataFile()).writeSnapshot(metadata);

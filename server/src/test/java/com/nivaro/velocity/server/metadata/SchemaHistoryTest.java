@@ -10,16 +10,20 @@ import com.nivaro.velocity.protocol.LastBackup;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.RestoreOrigin;
 import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.SchemaRisk;
 import com.nivaro.velocity.protocol.SchemaSource;
+import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.server.backup.BackupSettings;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -36,6 +40,7 @@ class SchemaHistoryTest {
                     total: {function: sum, field: amount, window: lifetime}
                     recent: {function: count, window: 1000s}
             """;
+    private static final String LOGINS = "  logins: {fields: {user: string}, primary_key: user}\n";
     private static final Schema FIRST = Schema.parse(TEXT, "s.yaml");
     private static final List<NodeAddress> NODES = IntStream.rangeClosed(1, 3)
             .mapToObj(id -> new NodeAddress(id, "zone" + id, "host", id))
@@ -44,6 +49,88 @@ class SchemaHistoryTest {
     private final SchemaCommands commands = new SchemaCommands(FIRST, false);
     private MetadataState state = MetadataState.createInitial(new ClusterLayout(new UUID(1, 2), 2, NODES), TEXT)
             .withSchemas(List.of(FIRST.getSource()));
+
+    @Test
+    void namesTheDecisionIdsOfOnlyTheStreamsThatAreAddedAtTheSecondLevel() {
+        FeatureLevels finalized = state.featureLevels();
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        addVersion(TEXT + LOGINS);
+        state = state.withFeatureLevels(finalized);
+
+        Schema latest = addVersion(TEXT + LOGINS + LOGINS.replace("logins", "payouts"));
+
+        assertThat(IntStream.range(0, 3).mapToObj(latest::hasNamedDecisionIds)).containsExactly(false, false, true);
+    }
+
+    @Test
+    void keepsTheDecisionIdsOfABackupOfTheFirstLevelUntilTheNextBackup() {
+        restoreState(new BackupSettings(0, state.schemas(), false), 0);
+        assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
+
+        state = state.withLastBackup(new LastBackup(5, 6));
+        assertThat(addVersion(TEXT + LOGINS + LOGINS.replace("logins", "payouts"))
+                        .hasNamedDecisionIds(2))
+                .isTrue();
+    }
+
+    @Test
+    void refusesANewSensitivePrimaryKeyAfterARestoreWithAnotherSecret() {
+        String text = TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}");
+        var command = new MetadataCommand.ApplySchema(1, "s.yaml", new SchemaSource(text, false), Set.of());
+        SchemaCommands withSecret = new SchemaCommands(FIRST, true);
+        BackupSettings settings = new BackupSettings(7, state.schemas(), true);
+
+        restoreState(settings, 8);
+        assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("another secret_file");
+
+        restoreState(settings, 7);
+        assertThat(FIRST.resolveHistory(withSecret.addVersion(state, command).schemas())
+                        .hasNamedDecisionIds(1))
+                .isTrue();
+    }
+
+    @Test
+    void rollsBackBeyondTheServingVersionAfterAPendingOneIsCancelled() {
+        String second = TEXT.replace("retention: 1d", "retention: 2d");
+        addVersion(second);
+        assertThat(addVersion(second.replace("1000s", "2h")).getRollbackVersion())
+                .isEqualTo(2);
+        assertThat(addVersion(second).getRollbackVersion()).isOne();
+
+        String widened = second.replace("amount: int", "amount: int, shop: {type: string, optional: true}");
+        assertThat(addVersion(widened.replace("1000s", "2h")).getRollbackVersion())
+                .isEqualTo(4);
+        assertThat(addVersion(widened).getRollbackVersion())
+                .as("with a field that stays")
+                .isOne();
+    }
+
+    @Test
+    void recordsNoRollbackVersionAfterACancellationInTheFormatOfRelease020() {
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        String second = TEXT.replace("retention: 1d", "retention: 2d");
+        addVersion(second);
+
+        assertThat(addVersion(second.replace("1000s", "2h")).getSource().compiled()[0])
+                .as("format")
+                .isEqualTo((byte) 1);
+        assertThat(addVersion(second).getRollbackVersion()).isZero();
+    }
+
+    @Test
+    void storesTheRulesOfEachTimeZoneOnce() {
+        for (int version = 2; version < 12; version++) {
+            String zone = version % 2 == 0 ? "Africa/Casablanca" : "Asia/Gaza";
+            String aggregates = IntStream.range(0, 60)
+                    .mapToObj(index ->
+                            "        day_%s: {function: count, where: 'event.amount > %s', window: day, time_zone: %s}\n"
+                                    .formatted(index, index % 30, zone))
+                    .collect(Collectors.joining());
+            addVersion(TEXT + aggregates, SchemaRisk.values());
+        }
+
+        assertThat(state.schemas().getLast().compiled().length).isLessThan(80_000);
+    }
 
     @Test
     void refusesToDeleteOrAddWhatRetentionKeepsABackfillFromRestoring() {
@@ -142,6 +229,13 @@ class SchemaHistoryTest {
                     .extracting(SchemaSource::text)
                     .containsExactly(TEXT, TEXT.replace("1000s", "2h"));
         }
+    }
+
+    private void restoreState(BackupSettings settings, long secretFingerprint) {
+        RestoreOrigin origin = BackupSettings.decode(settings.encode()).createOrigin(secretFingerprint);
+        ByteWriter writer = new ByteWriter();
+        state.withServiceHistory(ServiceHistory.createRestored(2, origin)).write(writer);
+        state = MetadataState.read(new ByteReader(writer.toByteArray()));
     }
 
     private Schema addVersion(String text, SchemaRisk... risks) {

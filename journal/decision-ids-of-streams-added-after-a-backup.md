@@ -1,0 +1,24 @@
+# Decision ids of streams that were added after a backup
+
+**Found** by an independent test of clients and restores.
+
+**Symptom.** After a backup, `payouts` is added, and then `deposits`, above it in the file. After the restore the operator applies the latest file, and repeats the lost
+guarded appends. A feed consumer saw 40 decision ids for 20 payouts, and so paid each twice.
+
+**Cause.** The id hashed the event's record key, which starts with the stream's number. That follows the order in which streams were added, which the backup does not have.
+The record key also has the hash of a sensitive primary key, and a restore accepts another secret while the backup has no sensitive field.
+
+**Fix.**
+- A stream that a later schema version adds at the second feature level hashes its name instead. The revision lists those streams, and each stored outcome has a flag, so no acknowledged id
+  changes. The streams of version 1 are in every backup, and keep their numbers.
+- A backup records whether its cluster had the second level. If not, the streams that it lacks had numbered ids, so the restored cluster goes on numbering until its own first backup (`RestoreOrigin`, `DecisionIdRules`).
+- A cluster that was restored with another secret refuses a new stream with a sensitive primary key until its own first backup.
+
+The ids of other decisions follow from the idempotency key alone. Cursors and hash keys already use the stream's name.
+
+**Limits.** A stream that was added before `upgrade finalize` keeps ids from its number, so if the backup lacks it, the lost versions must be applied in their order. A stream that was added after the
+finalization keeps its ids only through a backup from after the finalization.
+
+**Tests.** `AppendDecisionIdTest`, which failed before, and three cases of `SchemaHistoryTest` for the choice of the rule.
+
+**Cost.** Format 2 of a schema revision, and format 3 of a backup's settings, both only at the second level. The `velocity` command of 0.2.0 can read neither.

@@ -1,0 +1,12 @@
+package com.nivaro.velocity.processor.schema;
+
+/**
+ * What the cluster permits in the next version of its schema.
+ *
+ * @param isSecondLevel whether the revision may have a format that release 0.2.0 cannot read
+ * @param namesDecisionIds whether the guarded appends of new streams get decision ids from the stream's name
+ */
+public record SuccessorRules(boolean isSecondLevel, boolean namesDecisionIds) {
+    public static final SuccessorRules FIRST_LEVEL = new SuccessorRules(false, false);
+    public static final SuccessorRules SECOND_LEVEL = new SuccessorRules(true, true);
+}

@@ -1,0 +1,24 @@
+package com.nivaro.velocity.protocol;
+
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+
+/**
+ * What the backup of a restored cluster says about the decision ids of the streams that it lacks. An operator adds those
+ * again, and a repeated guarded append must then get its old id.
+ *
+ * @param hasNumberedDecisionIds whether the backup is from before the second feature level, when such ids followed
+ *     from a stream's id
+ * @param hasOtherSecret whether the cluster that was backed up had another secret, and so other hashes of keys
+ */
+public record RestoreOrigin(boolean hasNumberedDecisionIds, boolean hasOtherSecret) {
+    public static final RestoreOrigin NONE = new RestoreOrigin(false, false);
+
+    static RestoreOrigin read(ByteReader reader) {
+        return new RestoreOrigin(reader.readBoolean(), reader.readBoolean());
+    }
+
+    void write(ByteWriter writer) {
+        writer.writeBoolean(hasNumberedDecisionIds).writeBoolean(hasOtherSecret);
+    }
+}
