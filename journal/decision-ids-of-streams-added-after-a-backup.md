@@ -22,3 +22,5 @@ finalization keeps its ids only through a backup from after the finalization.
 **Tests.** `AppendDecisionIdTest`, which failed before, and three cases of `SchemaHistoryTest` for the choice of the rule.
 
 **Cost.** Format 2 of a schema revision, and format 3 of a backup's settings, both only at the second level. The `velocity` command of 0.2.0 can read neither.
+
+**Run.** With the fix, one run of the original case on real nodes saw 20 ids for 20 payouts.

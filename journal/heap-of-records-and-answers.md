@@ -17,3 +17,5 @@
 
 **Cost.** A shard has at most 1,024 records of writes, and as many of reads, in disk lookups at once. With one string aggregate in the primary key it has at most 2,048 appends between lookup and commit. Throughput was not measured.
 A feed request over HTTP can wait for its timeout before it starts.
+
+**Run.** With the fix, one run of the original case on real nodes ended no node. The batch, whose answers have 1.2 GB, got `outcome_unknown`.

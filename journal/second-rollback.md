@@ -12,3 +12,5 @@ including the fields that the pending one has added. Before `upgrade finalize` t
 **Tests.** `SchemaHistoryTest.rollsBackBeyondTheServingVersionAfterAPendingOneIsCancelled` and `recordsNoRollbackVersionAfterACancellationInTheFormatOfRelease020`; both failed before.
 
 **Cost.** Such a pending revision has format 2, which the `velocity` command of 0.2.0 cannot read.
+
+**Run.** With the fix, one run of the original case on real nodes returned to version 1.

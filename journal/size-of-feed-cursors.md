@@ -14,3 +14,5 @@
 **Test.** `TimelineIdsTest`.
 
 **Cost.** None.
+
+**Run.** With the fix, one run of the original case on real nodes got a cursor of 404 characters after three losses, instead of 34,898.

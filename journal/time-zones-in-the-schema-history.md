@@ -14,3 +14,5 @@ needs an agreement of all replicas on the oldest layout in use. `AggregateHistor
 **Test.** `SchemaHistoryTest.storesTheRulesOfEachTimeZoneOnce`: 1,005,553 bytes before, and under 80,000 now.
 
 **Cost.** The `velocity` command of 0.2.0 cannot read format 2.
+
+**Run.** With the fix, one run of the original case on real nodes applied 11 versions and the rollback.
