@@ -175,7 +175,9 @@ class ModelPropertyTest {
         if (original != null
                 && !(Objects.equals(original.sentTime(), event.sentTime())
                         && original.fields().equals(event.fields()))) {
-            return result -> assertThat(result.refusal().getCode()).isEqualTo(ErrorCode.IDENTITY_CONFLICT);
+            ErrorCode expectedCode =
+                    event.time() > now + 10_000 ? ErrorCode.INVALID_INPUT : ErrorCode.IDENTITY_CONFLICT;
+            return result -> assertThat(result.refusal().getCode()).isEqualTo(expectedCode);
         }
         if (event.time() > now + 10_000) {
             return result -> assertThat(result.refusal().getCode()).isEqualTo(ErrorCode.INVALID_INPUT);
