@@ -85,7 +85,7 @@ final class StatusReporter {
         String overload = raft.isOwner() ? replica.getWrites().getAdmission().findWriteOverload() : null;
         String problem = raft.isOwner() && isServing ? state.findRestoreProblem() : null;
         if (problem == null && isServing) {
-            problem = context.clockSampler().findProblem(state, nowNanos);
+            problem = context.clockSampler().findProblem(state);
         }
         if (problem == null) {
             problem = replica.getReplicaState().getQuarantineReason();

@@ -17,15 +17,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a shard's own clocks and requests those of its peers, for its {@link ClusterClock}. */
 public final class ClockSampler {
-    public static final String STEPPED_BACK_MESSAGE = "the monotonic clock has stepped back; restart the node";
-
     private static final long INTERVAL_MILLIS = 50;
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(INTERVAL_MILLIS);
 
     /** The wall clock has a resolution of 1 ms. */
     private static final long MAX_LOST_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
-
-    private static final long MAX_BACKWARD_STEP_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final ClusterClock clock = new ClusterClock();
     private final SuspensionDetector suspensionDetector = new SuspensionDetector();
@@ -99,16 +95,8 @@ public final class ClockSampler {
         return ageNanos > 3 * INTERVAL_NANOS ? ageNanos - INTERVAL_NANOS : 0;
     }
 
-    /** Returns whether the shard's timers have stopped, because the monotonic clock is behind an earlier reading. */
-    public boolean hasSteppedBack(long nowNanos) {
-        return highestNanos - nowNanos > MAX_BACKWARD_STEP_NANOS;
-    }
-
     /** Returns what an operator must know about the clocks and the log time of a replica, or null. */
-    public @Nullable String findProblem(PartitionState state, long nowNanos) {
-        if (hasSteppedBack(nowNanos)) {
-            return STEPPED_BACK_MESSAGE;
-        }
+    public @Nullable String findProblem(PartitionState state) {
         String problem = clock.findProblem(state.getLogTime());
         if (problem == null && clock.isKnown() && state.getTimeSteps().hasExpired(clock.getTimeMillis())) {
             return "events with the current time are refused as expired, because the clocks were ahead for longer than"

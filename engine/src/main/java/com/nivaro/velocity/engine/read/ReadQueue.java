@@ -1,7 +1,6 @@
 package com.nivaro.velocity.engine.read;
 
 import com.nivaro.velocity.engine.checkpoint.Checkpointer;
-import com.nivaro.velocity.engine.context.ClockSampler;
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.RecordBudget;
 import com.nivaro.velocity.engine.context.ShardContext;
@@ -95,11 +94,6 @@ public final class ReadQueue {
     public void receiveRead(FrameType type, Request request, ByteReader body, long arrivalNanos) {
         if (refusal != null) {
             request.refuse(refusal);
-            return;
-        }
-        if (context.clockSampler().hasSteppedBack(arrivalNanos)) {
-            // No round would start, and the refusal sends the client to another replica.
-            request.refuse(ErrorCode.NO_QUORUM, ClockSampler.STEPPED_BACK_MESSAGE);
             return;
         }
         if (!admission.hasRoom(request.session(), pendingWeight)) {

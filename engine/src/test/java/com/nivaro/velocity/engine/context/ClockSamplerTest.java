@@ -3,7 +3,6 @@ package com.nivaro.velocity.engine.context;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.engine.host.FakeShardHost;
-import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class ClockSamplerTest {
@@ -38,10 +37,11 @@ class ClockSamplerTest {
     }
 
     @Test
-    void reportsAMonotonicClockThatHasSteppedBack() {
-        assertThat(sampler.hasSteppedBack(sampler.readClocks())).isFalse();
-        host.monotonicNanos -= TimeUnit.SECONDS.toNanos(2);
-        assertThat(sampler.hasSteppedBack(sampler.readClocks())).isTrue();
+    void measuresNothingAcrossABackwardStepOfBothClocks() {
+        long beforeNanos = sampler.readClocks();
+        host.advanceClocks(-2_000);
+        sampler.readClocks();
+        assertThat(sampler.canMeasureSince(beforeNanos)).isFalse();
     }
 
     private int countRequests() {
