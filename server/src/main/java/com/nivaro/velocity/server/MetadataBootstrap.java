@@ -115,7 +115,7 @@ final class MetadataBootstrap {
     /** Stores a peer's state, or else that of this node's restore if it wins. Returns whether there was one. */
     private boolean obtainState(RestoredMap restoredMap) throws IOException {
         // In this order, a peer that counts as waiting has not stored a map before.
-        MetadataState proposal = restoredMap.findWinningProposal(calls);
+        MetadataState proposal = restoredMap.findWinningProposal(emptyNode::sendStep);
         if (fetchState()) {
             return true;
         }

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.Event;
+import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.storage.MetadataFile;
@@ -65,12 +67,32 @@ final class ClusterCreationTest {
         waitUntilServing(starts);
         assertThat(initializeCluster(2, TIMEOUT)).isFalse();
 
+        Token token;
+        try (VelocityClient client = cluster.connectClient()) {
+            token = client.read("transactions", "card", "c").getToken();
+        }
+
         cluster.stopAllNodes();
         for (int nodeId : NODE_IDS) {
             cluster.deleteData(nodeId, "");
         }
-        startInBackground(NODE_IDS);
+        cluster.deleteMarker(1);
+        cluster.deleteMarker(2);
+        starts = startInBackground(NODE_IDS);
         assertWaitsForInitialization();
+        assertThatThrownBy(() -> initializeCluster(1, TIMEOUT))
+                .hasMessageContainingAll("node 3 has run", "velocity restore");
+        assertThat(directory.resolve("data-1/founder")).doesNotExist();
+
+        // After a reboot of the last machine, nothing is left of the first cluster.
+        cluster.deleteMarker(3);
+        assertThat(initializeCluster(1, TIMEOUT)).isTrue();
+        waitUntilServing(starts);
+        try (VelocityClient client = cluster.connectClient()) {
+            assertThatThrownBy(
+                            () -> client.read("transactions", "card", "c", ReadOptions.DEFAULTS.withMinPosition(token)))
+                    .hasMessageContaining("the token comes from cluster");
+        }
     }
 
     @Test
@@ -106,6 +128,8 @@ final class ClusterCreationTest {
         cluster.stopAllNodes();
         cluster.deleteData(1, "");
         cluster.deleteData(2, "");
+        cluster.deleteMarker(1);
+        cluster.deleteMarker(2);
 
         starts = startInBackground(List.of(1, 2));
         waitUntil("both nodes wait", () -> isWaiting(1) && isWaiting(2));

@@ -7,12 +7,14 @@ import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.frame.Hello;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.network.ConnectionRouter;
 import com.nivaro.velocity.server.network.IncomingConnection;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -31,8 +33,8 @@ public final class EmptyNode implements ConnectionRouter {
     private final NodeConfig config;
     private final FounderDisk disk;
     private final NodeCalls calls;
-    private final SecureRandom random = new SecureRandom();
-    private final long incarnation = random.nextLong();
+    private final long incarnation = new SecureRandom().nextLong();
+    private final RestoreLock restoreLock = new RestoreLock();
     private final BlockingQueue<IncomingConnection> initializationRequests =
             new ArrayBlockingQueue<>(MAX_QUEUED_REQUESTS);
     private final boolean isRestored;
@@ -55,7 +57,7 @@ public final class EmptyNode implements ConnectionRouter {
     /** Stores {@code state} as the first map, unless there is one. */
     public synchronized void adoptState(MetadataState state) throws IOException {
         if (snapshot == null) {
-            snapshot = disk.storeFirstState(state);
+            snapshot = disk.storeFirstState(state, restoreLock.isOriginOf(state));
             knowsCluster = true;
         }
     }
@@ -68,6 +70,10 @@ public final class EmptyNode implements ConnectionRouter {
     public synchronized String describeProblem() {
         if (isRestored) {
             return "node %s was restored from a backup, and waits until a majority of the configured nodes has started"
+                    .formatted(config.nodeId());
+        }
+        if (!knowsCluster && disk.hasMarker()) {
+            return "node %s has no data, and waits for a node that has. If all disks are lost, run `velocity restore`"
                     .formatted(config.nodeId());
         }
         return knowsCluster
@@ -102,12 +108,11 @@ public final class EmptyNode implements ConnectionRouter {
                 }
             }
             case FOUNDING -> {
-                if (hasClusterEvidence()) {
+                if (hasClusterEvidence() && !isRestored) {
                     connection.sendRefusal(IncomingConnection.createClusterExistsError());
                 } else {
-                    connection.authenticateNode(hello, rest);
-                    runStep(FoundingStep.read(rest));
-                    connection.sendAnswer(writer -> writer.writeLong(incarnation));
+                    long answer = runStep(connection.authenticateNode(hello, rest), FoundingStep.read(rest));
+                    connection.sendAnswer(writer -> writer.writeLong(answer));
                 }
             }
             case PEER -> {
@@ -137,17 +142,40 @@ public final class EmptyNode implements ConnectionRouter {
         return new VelocityException(ErrorCode.NO_QUORUM, describeProblem());
     }
 
-    private long sendStep(NodeAddress node, FoundingStep step) {
-        if (node.id() != config.nodeId()) {
-            return calls.sendStep(node, step);
+    /** Runs {@code step} on {@code node}, which may be this one, and returns its answer. */
+    public long sendStep(NodeAddress node, FoundingStep step) {
+        return node.id() == config.nodeId() ? runStep(node.id(), step) : calls.sendStep(node, step);
+    }
+
+    private synchronized long runStep(int senderId, FoundingStep step) {
+        if (step.belongsToRestore()) {
+            return runRestoreStep(senderId, step).code;
         }
-        runStep(step);
+        runCreationStep(step);
         return incarnation;
     }
 
-    private synchronized void runStep(FoundingStep step) {
+    private RestoreAnswer runRestoreStep(int senderId, FoundingStep step) {
+        if (snapshot != null
+                || (step.kind() == FoundingStep.Kind.LOCK && !restoreLock.tryAcquire(senderId, step.incarnation()))) {
+            return RestoreAnswer.REFUSED;
+        }
+        if (step.kind() == FoundingStep.Kind.UNLOCK) {
+            restoreLock.release(senderId, step.incarnation());
+        }
+        return isRestored ? RestoreAnswer.RESTORED : RestoreAnswer.NOT_RESTORED;
+    }
+
+    private void runCreationStep(FoundingStep step) {
         if (knowsCluster) {
             throw IncomingConnection.createClusterExistsError();
+        }
+        if (disk.hasMarker()) {
+            throw new VelocityException(
+                    ErrorCode.INVALID_INPUT,
+                    ("node %s has run in a cluster with cluster_id=%s, and has lost its data. A new cluster would approve used"
+                                    + " idempotency keys again: run `velocity restore`, or give every node a new cluster_id and an empty data_directory")
+                            .formatted(config.nodeId(), config.layout().getClusterId()));
         }
         FirstSchemaLimit.requireWithinLimit(config.schema(), config.nodeId());
         if (!config.schema().getDefects().isEmpty()) {
@@ -163,12 +191,12 @@ public final class EmptyNode implements ConnectionRouter {
         }
         try {
             switch (step.kind()) {
-                case INSPECT -> {}
+                case INSPECT, LOCK, UNLOCK -> {}
                 case PREPARE -> disk.prepareFounding();
                 case COMMIT -> {
-                    // The random checksum makes the disks of an earlier cluster with this cluster_id incompatible.
-                    adoptState(config.createInitialMetadata().withInitialMembersChecksum(random.nextInt()));
-                    LOGGER.info("node {} has created the cluster", config.nodeId());
+                    UUID clusterId = UUID.randomUUID();
+                    adoptState(Incarnations.assignId(config.createInitialMetadata(), clusterId));
+                    LOGGER.info("node {} has created the cluster as {}", config.nodeId(), clusterId);
                 }
             }
         } catch (IOException failure) {

@@ -11,11 +11,13 @@ import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
 import com.nivaro.velocity.storage.file.Directories;
+import com.nivaro.velocity.storage.wal.MarkerFile;
 import com.nivaro.velocity.storage.wal.ShardLog;
 import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -37,6 +39,11 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
                         || Files.exists(directory.getStateDirectory()));
     }
 
+    /** Returns whether this node has run on this machine since it booted, whatever has become of its data. */
+    public boolean hasMarker() {
+        return !isPrepared() && Files.exists(getMarkerFile());
+    }
+
     public boolean isPrepared() {
         return Files.exists(getFounderFile());
     }
@@ -48,12 +55,18 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
 
     /** Stores the node's first map. The replicas of a founder start as new, and those of any other node as lost. */
     public MetadataSnapshot storeFirstState(MetadataState state) throws IOException {
+        return storeFirstState(state, false);
+    }
+
+    /** If {@code isNewIncarnation}, the node has never served under the id of {@code state}, so a restored disk is current. */
+    MetadataSnapshot storeFirstState(MetadataState state, boolean isNewIncarnation) throws IOException {
+        boolean isRestored = new RestoredMap(config).hasProposal();
         if (isPrepared()) {
             initializeLog(state.layout());
-        } else if (new RestoredMap(config).hasProposal() && hasServed(state)) {
+        } else if (isRestored && !isNewIncarnation && hasServed(state)) {
             // The backup lacks what this node has acknowledged since, and a replica without a log counts as lost.
             LOGGER.warn(
-                    "node {} was restored into cluster {}, in which it has already served; its disk counts as lost",
+                    "node {} was restored into cluster {}, in which its partitions have already served; its disk counts as lost",
                     config.nodeId(),
                     state.layout().getClusterId());
             Directories.deleteRecursively(directory.getLogDirectory());
@@ -62,6 +75,9 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
         MetadataSnapshot snapshot = new MetadataSnapshot(RecoveryPoint.EMPTY, state);
         new MetadataFile(directory.getMetadataFile()).writeSnapshot(snapshot);
         finishFounding();
+        if (isRestored && isNewIncarnation) {
+            MarkerFile.createVerified(getMarkerFile(), listGroups(state.layout()));
+        }
         return snapshot;
     }
 
@@ -72,7 +88,7 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
         syncDirectory();
     }
 
-    /** A restored group starts only after all its nodes have, so one that has served shows that this node has run. */
+    /** A group that has served may have done so with an earlier disk of this node. */
     private boolean hasServed(MetadataState state) {
         return !Set.copyOf(state.serviceHistory().unservedPartitions()).containsAll(config.getPartitions())
                 || (state.version() > 1
@@ -80,10 +96,8 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
     }
 
     private void initializeLog(ClusterLayout layout) throws IOException {
-        Map<Integer, LogPosition> positions = layout.streamGroups()
-                .filter(group -> layout.hasReplica(group, config.nodeId()))
-                .boxed()
-                .collect(Collectors.toMap(group -> group, _ -> LogPosition.START));
+        Map<Integer, LogPosition> positions =
+                listGroups(layout).stream().collect(Collectors.toMap(group -> group, _ -> LogPosition.START));
         try (WriteAheadLog log = NodeRecovery.openLog(config, directory.getLogDirectory(), positions)) {
             ShardLog shard = log.openShard(Runnable::run, () -> {});
             for (int group : positions.keySet()) {
@@ -91,6 +105,17 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
             }
             shard.submitBatch();
         }
+    }
+
+    private List<Integer> listGroups(ClusterLayout layout) {
+        return layout.streamGroups()
+                .filter(group -> layout.hasReplica(group, config.nodeId()))
+                .boxed()
+                .toList();
+    }
+
+    private Path getMarkerFile() {
+        return MarkerFile.getPath(config.layout().getClusterId(), config.nodeId());
     }
 
     private void syncDirectory() throws IOException {

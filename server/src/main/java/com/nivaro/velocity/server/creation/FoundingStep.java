@@ -3,25 +3,55 @@ package com.nivaro.velocity.server.creation;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.Arrays;
 
 /**
- * A request of {@link ClusterCreation}, which follows the {@code FOUNDING} HELLO. An empty node answers with its
- * {@code incarnation}. Any other node refuses with {@code IDENTITY_CONFLICT}.
+ * A request of {@link ClusterCreation} or {@link RestoredMap}, which follows the {@code FOUNDING} HELLO. An empty node
+ * answers the former with its {@code incarnation}. A node with a map refuses both with {@code IDENTITY_CONFLICT}.
  *
- * @param incarnation what the node has answered to {@code INSPECT}, so that a delayed step cannot reach a later process
+ * @param incarnation what the node has answered to {@code INSPECT}, so that a delayed step cannot reach a later process;
+ *     in a restore, the id of the attempt
  */
 public record FoundingStep(Kind kind, long incarnation) {
-    /** The steps in order. */
+    /** The steps of a creation in order, and those of a restore, which are answered with a {@link RestoreAnswer}. */
     public enum Kind {
         INSPECT('I'),
         PREPARE('P'),
-        COMMIT('C');
+        COMMIT('C'),
+        /** Frees the {@link RestoreLock} if that attempt holds it. */
+        UNLOCK('U'),
+        LOCK('L');
 
         private final char code;
 
         Kind(char code) {
             this.code = code;
         }
+    }
+
+    /** The state of a node that has no map, sent as the constant's {@code code}. */
+    enum RestoreAnswer {
+        NOT_RESTORED(0),
+        RESTORED(1),
+        /** Another node holds the lock, or this one has a map. */
+        REFUSED(2);
+
+        final long code;
+
+        RestoreAnswer(long code) {
+            this.code = code;
+        }
+
+        static RestoreAnswer fromCode(long code) {
+            return Arrays.stream(values())
+                    .filter(answer -> answer.code == code)
+                    .findFirst()
+                    .orElse(REFUSED);
+        }
+    }
+
+    boolean belongsToRestore() {
+        return kind == Kind.LOCK || kind == Kind.UNLOCK;
     }
 
     public static FoundingStep read(ByteReader reader) {

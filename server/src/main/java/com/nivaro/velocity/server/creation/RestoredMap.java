@@ -3,38 +3,36 @@ package com.nivaro.velocity.server.creation;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.creation.FoundingStep.Kind;
+import com.nivaro.velocity.server.creation.FoundingStep.RestoreAnswer;
 import com.nivaro.velocity.server.metadata.MetadataSnapshot;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.storage.file.Directories;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
-import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
+import java.util.UUID;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster map that {@code velocity restore} proposes. Its cluster id is random, so that no two restores share one
  * even if their configurations do. Nodes are restored independently, so one node's proposal must become the map of all:
- * that of the lowest restored node among a waiting majority. See {@code journal/lineage.md}.
+ * that of the lowest restored node among a waiting majority, once it holds a majority of their locks. See {@code journal/lineage.md}.
  */
 public final class RestoredMap {
-    /** How long a node with a lower id may be unreachable before it is passed over. */
+    /** How long a node with a lower id, or any node of a second zone, may be missing before it is passed over. */
     private static final Duration ABSENCE_TIMEOUT = Duration.ofSeconds(10);
 
     private final NodeConfig config;
     private final MetadataFile file;
     private long eligibleSinceNanos = System.nanoTime();
 
-    /** What a node's answer to {@link FoundingStep.Kind#INSPECT} shows. */
-    private enum PeerState {
-        UNREACHABLE,
-        EMPTY,
-        HAS_DATA
-    }
+    /** That of the last attempt to lock the nodes, which is released in every round until one succeeds. */
+    private long attemptId;
 
     public RestoredMap(NodeConfig config) {
         this.config = config;
@@ -56,41 +54,70 @@ public final class RestoredMap {
         }
     }
 
-    /** Returns this node's proposal if it is to become the map, provided that no node turns out to have one already. */
-    public @Nullable MetadataState findWinningProposal(NodeCalls calls) throws IOException {
+    /**
+     * Returns this node's proposal if it is to become the map, provided that no node turns out to have one already.
+     *
+     * @param stepSender runs a step on any node, also on this one, and returns the code of its {@link RestoreAnswer}
+     */
+    public @Nullable MetadataState findWinningProposal(ToLongBiFunction<NodeAddress, FoundingStep> stepSender)
+            throws IOException {
         MetadataSnapshot proposal = file.readSnapshot();
-        if (proposal == null) {
+        if (proposal == null || !isEligible(sendStep(Kind.UNLOCK, stepSender))) {
             return null;
         }
-        List<NodeAddress> nodes = config.layout().getNodes();
-        int waitingCount = 1;
-        Set<PeerState> lowerStates = EnumSet.noneOf(PeerState.class);
-        for (Map.Entry<NodeAddress, CompletableFuture<Long>> answer : NodeCalls.callNodes(
-                        nodes.stream()
-                                .filter(node -> node.id() != config.nodeId())
-                                .toList(),
-                        node -> calls.sendStep(node, new FoundingStep(FoundingStep.Kind.INSPECT, 0)))
-                .entrySet()) {
-            PeerState state = classifyAnswer(answer.getValue());
-            waitingCount += state == PeerState.UNREACHABLE ? 0 : 1;
-            if (answer.getKey().id() < config.nodeId()) {
-                lowerStates.add(state);
-            }
-        }
-        if (2 * waitingCount <= nodes.size() || lowerStates.contains(PeerState.HAS_DATA)) {
-            eligibleSinceNanos = System.nanoTime();
+        UUID clusterId = UUID.randomUUID();
+        attemptId = clusterId.getMostSignificantBits();
+        Map<NodeAddress, RestoreAnswer> grants = sendStep(Kind.LOCK, stepSender);
+        grants.values().removeIf(answer -> answer == RestoreAnswer.REFUSED);
+        if (!isMajority(grants)) {
             return null;
         }
-        return !lowerStates.contains(PeerState.UNREACHABLE)
-                        || System.nanoTime() - eligibleSinceNanos > ABSENCE_TIMEOUT.toNanos()
-                ? proposal.state()
-                : null;
+        // The id of the attempt verifies the nodes that granted it. All others count as lost once their partitions
+        // have served, so they must be in one zone.
+        return Incarnations.assignId(proposal.state(), coversTwoZones(grants) ? clusterId : UUID.randomUUID());
     }
 
-    private static PeerState classifyAnswer(CompletableFuture<Long> answer) {
-        if (!answer.isCompletedExceptionally()) {
-            return PeerState.EMPTY;
+    private boolean isEligible(Map<NodeAddress, RestoreAnswer> answers) {
+        List<NodeAddress> lowerNodes = config.layout().getNodes().stream()
+                .filter(node -> node.id() < config.nodeId())
+                .toList();
+        if (!isMajority(answers)
+                || lowerNodes.stream()
+                        .anyMatch(node ->
+                                answers.getOrDefault(node, RestoreAnswer.NOT_RESTORED) != RestoreAnswer.NOT_RESTORED)) {
+            eligibleSinceNanos = System.nanoTime();
+            return false;
         }
-        return ClusterCreation.showsCluster(answer) ? PeerState.HAS_DATA : PeerState.UNREACHABLE;
+        return (answers.keySet().containsAll(lowerNodes) && coversTwoZones(answers))
+                || System.nanoTime() - eligibleSinceNanos > ABSENCE_TIMEOUT.toNanos();
+    }
+
+    private boolean isMajority(Map<NodeAddress, RestoreAnswer> answers) {
+        return 2 * answers.size() > config.layout().getNodes().size();
+    }
+
+    private boolean coversTwoZones(Map<NodeAddress, RestoreAnswer> answers) {
+        return config.layout().getNodes().stream()
+                        .filter(node -> answers.get(node) != RestoreAnswer.RESTORED)
+                        .map(NodeAddress::zone)
+                        .distinct()
+                        .count()
+                <= 1;
+    }
+
+    /** Returns the answers of the nodes that can be reached. */
+    private Map<NodeAddress, RestoreAnswer> sendStep(
+            Kind kind, ToLongBiFunction<NodeAddress, FoundingStep> stepSender) {
+        FoundingStep step = new FoundingStep(kind, attemptId);
+        Map<NodeAddress, RestoreAnswer> answers = new HashMap<>();
+        NodeCalls.callNodes(config.layout().getNodes(), node -> stepSender.applyAsLong(node, step))
+                .forEach((node, answer) -> {
+                    if (!answer.isCompletedExceptionally()) {
+                        answers.put(node, RestoreAnswer.fromCode(answer.resultNow()));
+                    } else if (ClusterCreation.showsCluster(answer)) {
+                        answers.put(node, RestoreAnswer.REFUSED);
+                    }
+                });
+        return answers;
     }
 }

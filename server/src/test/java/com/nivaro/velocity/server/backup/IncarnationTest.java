@@ -77,6 +77,11 @@ final class IncarnationTest {
                 }
                 restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
                 startNodes(cluster, List.of(3, 2));
+                try (VelocityClient twoZoneClient = cluster.connectClient()) {
+                    assertThat(twoZoneClient.findOutcome(STREAM, "refund", "refund-0"))
+                            .isPresent();
+                    twoZoneClient.append(STREAM, PaymentTraffic.createCharge(1000));
+                }
                 cluster.startAllNodes();
                 try (VelocityClient client = cluster.connectClient()) {
                     client.acceptRestore();

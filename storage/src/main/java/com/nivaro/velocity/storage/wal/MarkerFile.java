@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -57,6 +58,13 @@ public final class MarkerFile {
     /** Returns the path of a node's marker. Deleting it while the node is stopped has the effect of a reboot. */
     public static Path getPath(UUID clusterId, int nodeId) {
         return Path.of("/dev/shm", "velocity-%s-%s.marker".formatted(clusterId, nodeId));
+    }
+
+    /** Replaces the marker of a log that is not open by one which vouches for {@code partitions}. */
+    public static void createVerified(Path path, List<Integer> partitions) throws IOException {
+        Files.deleteIfExists(path);
+        MarkerFile marker = open(path);
+        partitions.forEach(partition -> marker.setVerified(partition, true));
     }
 
     static MarkerFile open(Path path) throws IOException {
