@@ -140,6 +140,23 @@ class CleanRebootTest {
         assertThat(rebooted.isMarkedVerified).isFalse();
     }
 
+    /** Nodes 2 and 3 cannot tell whether node 1 has stopped; see {@code journal/clean-stop-order.md}. */
+    @Test
+    void waitsForItsPeerBecauseACopyOfItsDiskCouldStillUseTheCertificate() {
+        group.waitUntil(node.replica::prepareReboot);
+        Runnable oldDisk = node.copyDisk();
+        group.isolateNode(1);
+        node.start(UNVERIFIED);
+        group.getNode(3).start(VERIFIED);
+        group.runForMillis(2_000);
+        assertThat(group.findOwner()).isEmpty();
+        assertThat(node.replica.getProblem()).contains("waiting for nodes [1]");
+
+        group.isolateNode(3);
+        oldDisk.run();
+        group.commitValue(3);
+    }
+
     @Test
     void keepsItsMarkerWhileBothPeersAreReachable() {
         node.isPeerReachable = _ -> true;
