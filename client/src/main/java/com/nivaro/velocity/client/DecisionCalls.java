@@ -1,6 +1,7 @@
 package com.nivaro.velocity.client;
 
 import com.nivaro.velocity.client.internal.call.Call;
+import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.codec.FieldCodec;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
@@ -10,6 +11,7 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Limits;
 import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -19,11 +21,14 @@ import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 
 /** Decisions, key state and outcome lookups. */
 final class DecisionCalls {
@@ -33,6 +38,12 @@ final class DecisionCalls {
 
     /** The body of a decision with one spelling of its idempotency key. */
     private record EncodedDecision(ByteWriter body, int bindingPartition, int keyPartition) {}
+
+    /**
+     * @param keyPartition that of the primary key to which an idempotency key is bound
+     * @param mayFollowLoss whether accepted data loss may have taken an earlier binding of that key
+     */
+    private record Binding(Optional<Integer> keyPartition, boolean mayFollowLoss) {}
 
     /** Validates the request, and then binds the spelling of its idempotency key that {@link #findStoredSpelling} chooses. */
     static CompletableFuture<DecisionResult> decide(Call call, String streamName, DecisionRequest request) {
@@ -168,7 +179,7 @@ final class DecisionCalls {
             return CompletableFuture.completedFuture(unquotedKey);
         }
         return findBinding(call, quotedKey, options).thenCompose(quotedBinding -> {
-            if (quotedBinding.isEmpty()) {
+            if (quotedBinding.keyPartition.isEmpty()) {
                 return CompletableFuture.completedFuture(unquotedKey);
             }
             return findStoredOutcome(call, stream, unquotedKey, options)
@@ -185,14 +196,14 @@ final class DecisionCalls {
         return idempotencyKey.getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_KEY_BYTES;
     }
 
-    /** Returns the partition of the primary key to which this spelling is bound. */
-    private static CompletableFuture<Optional<Integer>> findBinding(
-            Call call, String idempotencyKey, ReadOptions options) {
+    private static CompletableFuture<Binding> findBinding(Call call, String idempotencyKey, ReadOptions options) {
         ByteWriter query = new ByteWriter();
         int bindingPartition = call.cluster().writePartitionKey(query, IDEMPOTENCY_KEY_LABEL, idempotencyKey);
-        Request.Decoder<Optional<Integer>> decoder = (answer, partition, nodeId) -> {
-            ReadHeader.read(answer, partition);
-            return answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty();
+        Request.Decoder<Binding> decoder = (answer, partition, nodeId) -> {
+            long offset = ReadHeader.read(answer, partition).position().offset();
+            return new Binding(
+                    answer.readBoolean() ? Optional.of(readPartition(call, answer)) : Optional.empty(),
+                    Timelines.getBaseOffset(offset) > 0);
         };
         return call.submitRead(
                 FrameType.READ_BINDING, bindingPartition, false, query, requireCurrent(options), decoder);
@@ -209,16 +220,30 @@ final class DecisionCalls {
                     ? readOutcome(call.cluster(), stream, true, answer, partition)
                     : Optional.empty();
         };
+        IntFunction<CompletableFuture<Optional<DecisionResult>>> outcomeReader = partition ->
+                call.submitRead(FrameType.READ_OUTCOME, partition, false, query, requireCurrent(options), decoder);
         return findBinding(call, idempotencyKey, options)
-                .thenCompose(keyPartition -> keyPartition.isEmpty()
-                        ? CompletableFuture.completedFuture(Optional.empty())
-                        : call.submitRead(
-                                FrameType.READ_OUTCOME,
-                                keyPartition.get(),
-                                false,
-                                query,
-                                requireCurrent(options),
-                                decoder));
+                .thenCompose(binding -> binding.keyPartition
+                        .map(outcomeReader::apply)
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()))
+                        .thenCompose(outcome -> outcome.isEmpty() && binding.mayFollowLoss
+                                ? searchAllPartitions(call, outcomeReader)
+                                : CompletableFuture.completedFuture(outcome)));
+    }
+
+    /** Finds an outcome that was kept although its binding was lost. */
+    private static CompletableFuture<Optional<DecisionResult>> searchAllPartitions(
+            Call call, IntFunction<CompletableFuture<Optional<DecisionResult>>> outcomeReader) {
+        List<CompletableFuture<Optional<DecisionResult>>> answers = IntStream.range(
+                        0, call.cluster().getLayout().getPartitionCount())
+                .mapToObj(outcomeReader)
+                .toList();
+        return FutureResults.whenAllDone(
+                answers,
+                () -> answers.stream()
+                        .map(FutureResults::getResult)
+                        .flatMap(Optional::stream)
+                        .findFirst());
     }
 
     /** "No outcome" cannot carry a stale label, so it must be current. */

@@ -24,8 +24,8 @@ import com.nivaro.velocity.processor.state.CheckpointCut;
 import com.nivaro.velocity.processor.state.CheckpointMetadata;
 import com.nivaro.velocity.processor.state.EventExpiry;
 import com.nivaro.velocity.processor.state.PartitionComponents;
-import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.processor.state.TimeSteps;
+import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.SchemaReadiness;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
@@ -33,7 +33,6 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.List;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -293,9 +292,8 @@ public final class PartitionState implements AutoCloseable {
         components.digest().writeCommand(entry);
     }
 
-    /** Writes the command that starts a timeline. It must directly follow the last applied command. */
-    public void writeForkCommand(UUID timelineId, ByteWriter entry) {
-        PartitionLineage.writeForkCommand(CommandType.FORK, timelineId, getOffset(), entry);
+    public LostOffsets getLostOffsets() {
+        return components.lineage().getLostOffsets(getOffset());
     }
 
     /** Freezes the changes since the previous checkpoint, which must have completed. */

@@ -83,7 +83,8 @@ class ForkedFeedTest {
 
     private void acceptDataLoss() {
         ByteWriter entry = TestReplica.beginEntry(NOW);
-        replica.getState().writeForkCommand(new UUID(1, 2), entry);
+        PartitionLineage.writeForkCommand(
+                CommandType.FORK, new UUID(1, 2), replica.getState().getOffset(), entry);
         replica.applyEntry(entry, null);
     }
 

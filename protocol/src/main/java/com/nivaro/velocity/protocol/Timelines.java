@@ -8,10 +8,18 @@ package com.nivaro.velocity.protocol;
 public final class Timelines {
     public static final long EPOCHS_PER_TIMELINE = 1_000_000;
 
-    /** A lost history must have had fewer commands than this, which is over a year at 250,000 per second. */
+    /** A lost history must have had fewer commands than half of this, which is over half a year at 250,000 per second. */
     private static final long MAX_LOST_COMMANDS = 1L << 43;
 
+    /** A timeline's first offset is less than this above its base. */
+    public static final long MAX_START_OFFSET = MAX_LOST_COMMANDS / 2;
+
     private Timelines() {}
+
+    /** Returns the lowest offset that the timeline of {@code offset} can have; 0 before any accepted data loss. */
+    public static long getBaseOffset(long offset) {
+        return offset & -2 * MAX_LOST_COMMANDS;
+    }
 
     /** Returns how many offsets are skipped between a command of {@code previousEpoch} and one of {@code epoch}. */
     public static long getOffsetGap(long previousEpoch, long epoch) {

@@ -10,11 +10,13 @@ import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.server.backup.BackupRun;
 import com.nivaro.velocity.server.restore.StoredBackups;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -137,6 +139,41 @@ final class MetadataLossTest {
             InProcessCluster.waitUntil(
                     "the metadata has the timeline",
                     () -> client.getMetadata().serviceHistory().highestTimeline() >= timeline);
+        }
+    }
+
+    @Test
+    void refusesTheTokenOfALostWriteAndKeepsServingTheClientThatMadeIt() throws IOException {
+        try (VelocityClient writer = VelocityClient.builder()
+                .servers("127.0.0.1:" + cluster.getPort(3) + ",127.0.0.1:" + cluster.getPort(1))
+                .timeout(Duration.ofMinutes(1))
+                .readYourWrites(true)
+                .build()) {
+            Token keptToken = writer.append(STREAM, createCharge("kept")).getToken();
+            writer.read(STREAM, "card", "card", ReadOptions.DEFAULTS.withPinnedNode(3));
+            cluster.stopNode(3);
+            Token lostToken = writer.append(STREAM, createCharge("lost")).getToken();
+            cluster.stopAllNodes();
+            cluster.startNode(3);
+            for (int nodeId : List.of(1, 2)) {
+                cluster.deleteData(nodeId, "");
+                cluster.startNode(nodeId);
+            }
+            cluster.acceptDataLoss(client);
+
+            for (String keyName : List.of("card", "merchant")) {
+                assertThatThrownBy(() ->
+                                client.read(STREAM, keyName, keyName, ReadOptions.DEFAULTS.withMinPosition(lostToken)))
+                        .hasMessageContaining("accept-data-loss");
+                for (ReadOptions options : List.of(
+                        ReadOptions.DEFAULTS.withMinPosition(keptToken),
+                        ReadOptions.DEFAULTS.withMaxStalenessMillis(60_000))) {
+                    assertThat(writer.read(STREAM, keyName, keyName, options)
+                                    .aggregates()
+                                    .getValues())
+                            .containsEntry("count_5m", 1L);
+                }
+            }
         }
     }
 

@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
 
+import com.nivaro.velocity.protocol.PartitionOwner;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
@@ -33,10 +34,11 @@ record PairedDiskFaults(Simulation simulation, SplittableRandom random, Consumer
         List<SimulatedNode> nodes = new ArrayList<>(cluster.getNodes());
         Collections.shuffle(nodes, random);
         nodes.forEach(node -> node.setClockOffsetMillis(0));
-        // Three empty disks hold no record of an earlier timeline, whose epochs they would use again.
-        boolean emptiesAllDisks = random.nextBoolean()
-                && nodes.getFirst().getOwners().stream()
-                        .allMatch(owner -> owner.epoch() < Timelines.EPOCHS_PER_TIMELINE);
+        boolean emptiesAllDisks = random.nextBoolean();
+        long reachedEpoch = nodes.getFirst().getOwners().stream()
+                .mapToLong(PartitionOwner::epoch)
+                .max()
+                .orElse(0);
         boolean restoresTwoDisks = !emptiesAllDisks && random.nextBoolean();
         nodes.getFirst().getDisk().takeBackup();
         if (restoresTwoDisks) {
@@ -69,12 +71,17 @@ record PairedDiskFaults(Simulation simulation, SplittableRandom random, Consumer
         }
         nodes.forEach(node -> simulation.scheduler.schedule(random.nextLong(100 * MILLISECOND), node::start));
         simulation.scheduler.runFor(150 * MILLISECOND);
+        if (emptiesAllDisks) {
+            // The simulated metadata group survives, as on a cluster with a second set of nodes.
+            nodes.forEach(node -> node.recordReachedEpoch(reachedEpoch - reachedEpoch % Timelines.EPOCHS_PER_TIMELINE));
+        }
         charges.forEach(this::checkNotDenied);
         simulation.scheduler.runFor(OBSERVATION_MILLIS * MILLISECOND);
 
         DataLossOperator operator = new DataLossOperator(simulation.clients, trace);
         simulation.waitUntil("every node serves after accepted data loss", cluster::isServing);
         operator.stopWatching();
+        charges.forEach(this::checkExactOrIncomplete);
         appendCharges("new-").forEach(this::checkCountedOnce);
         simulation.waitUntil("every node answers after accepted data loss", simulation.clients::isIdle);
     }
@@ -109,6 +116,27 @@ record PairedDiskFaults(Simulation simulation, SplittableRandom random, Consumer
                             "an acknowledged event is denied without accepted data loss",
                             charge));
         }
+    }
+
+    /** The card's count tells whether the charge was kept. */
+    private void checkExactOrIncomplete(Append charge) {
+        int nodeId = simulation.cluster.getNodes().getFirst().getId();
+        simulation.clients.execute(
+                new ReadAggregates(false, charge.card(), Bounds.LINEARIZABLE),
+                nodeId,
+                card -> simulation.clients.execute(
+                        new ReadAggregates(true, charge.merchant(), Bounds.LINEARIZABLE),
+                        nodeId,
+                        merchant -> Invariant.P3_EXACT_MERCHANT_VALUES.check(
+                                card instanceof Aggregates stored
+                                        && merchant instanceof Aggregates total
+                                        && (total.aggregates().isTimeUncertain()
+                                                || total.values()
+                                                        .get(LONG_COUNT_INDEX)
+                                                        .equals(stored.values().get(LONG_COUNT_INDEX))),
+                                "a merchant's total differs from the stored events without a label",
+                                card,
+                                merchant)));
     }
 
     private void checkCountedOnce(Append charge) {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
@@ -10,7 +11,10 @@ import com.nivaro.velocity.simulator.history.Operation.AcceptDataLoss;
 import com.nivaro.velocity.simulator.history.Operation.Append;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
+import com.nivaro.velocity.simulator.history.Response;
 import com.nivaro.velocity.simulator.history.Response.Aggregates;
+import com.nivaro.velocity.simulator.history.Response.Refusal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -36,16 +40,49 @@ class AcceptedDataLossTest {
 
     @Test
     void countsNewEventsAfterTheSourceLostDeliveredDeltas() {
-        appendCharges(0, 1, 2);
+        Position keptPosition = appendCharges(0, 1, 2);
         scenario.network.cutLink(1, LAGGING_NODE_ID);
         Position lostPosition = appendCharges(0, 1, 5);
         scenario.runForMillis(300);
         loseDisks();
         acceptDataLoss(1);
 
-        assertThat(readCount(false, 0, new Bounds(0, List.of(lostPosition)), 1)).isEqualTo(2);
-        assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(7);
+        assertThat(isIncomplete(true, 1)).isTrue();
+        assertThat(readCount(false, 0, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(2);
+        assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(7);
+        assertTokenIsRefused(lostPosition);
         assertNewEventsCountOnce();
+
+        restartFromCheckpoints();
+        assertTokenIsRefused(lostPosition);
+        assertThat(readCount(false, 0, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(2 + PARTITION_COUNT);
+        assertThat(isIncomplete(true, 1)).isTrue();
+        assertThat(isIncomplete(true, 2)).isFalse();
+        assertThat(isIncomplete(false, 1)).isFalse();
+    }
+
+    /** No replica remembers the timeline of the first recovery, so the second has the same number. */
+    @Test
+    void refusesATokenOfAForgottenTimelineAfterEveryDiskIsRolledBackAgain() {
+        cluster.getNodes().forEach(node -> node.getDisk().takeBackup());
+        List<Position> lostPositions = new ArrayList<>();
+        for (int lossIndex = 0; lossIndex < 4; lossIndex++) {
+            cluster.getNodes().forEach(SimulatedNode::cutPower);
+            cluster.getNode(LAGGING_NODE_ID).getDisk().restoreBackup();
+            loseDisks();
+            cluster.getNode(LAGGING_NODE_ID).start();
+            scenario.runForMillis(300);
+            acceptDataLoss(1);
+            scenario.runForMillis(300);
+            acceptDataLoss(LAGGING_NODE_ID);
+            Position position = appendCharges(0, 1, 1);
+            appendCharges(0, 1, 30);
+            for (Position lost : lostPositions) {
+                assertThat(sendRead(false, 0, new Bounds(0, List.of(lost)), 1)).isInstanceOf(Refusal.class);
+                assertThat(sendRead(true, 1, new Bounds(0, List.of(lost)), 1)).isInstanceOf(Refusal.class);
+            }
+            lostPositions.add(position);
+        }
     }
 
     @Test
@@ -60,6 +97,7 @@ class AcceptedDataLossTest {
 
         assertThat(readCount(false, 0, Bounds.LINEARIZABLE, 1)).isEqualTo(7);
         assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(2);
+        assertThat(isIncomplete(true, 1)).isTrue();
         assertNewEventsCountOnce();
     }
 
@@ -74,6 +112,7 @@ class AcceptedDataLossTest {
         cluster.getNodes().forEach(node -> node.setFullDisk(false));
 
         assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(8);
+        assertThat(isIncomplete(true, 1)).isFalse();
     }
 
     static LongStream listSeeds() {
@@ -103,8 +142,53 @@ class AcceptedDataLossTest {
                 cluster.getNode(LAGGING_NODE_ID).start();
             }
             acceptDataLoss(1 + random.nextInt(2));
+            assertTotalsAreExactOrIncomplete();
             assertNewEventsCountOnce();
         }
+    }
+
+    /** Every charge has one of these cards and one of these merchants. */
+    private void assertTotalsAreExactOrIncomplete() {
+        scenario.simulation.waitUntil("every node serves", cluster::isServing);
+        long difference = 0;
+        boolean hasIncompleteTotal = false;
+        for (int partition = 0; partition < PARTITION_COUNT; partition++) {
+            difference += readCount(false, partition, Bounds.LINEARIZABLE, 1)
+                    - readCount(true, partition, Bounds.LINEARIZABLE, 1);
+            hasIncompleteTotal |= isIncomplete(true, partition);
+        }
+        assertThat(hasIncompleteTotal || difference == 0)
+                .as("difference=%s", difference)
+                .isTrue();
+    }
+
+    private void assertTokenIsRefused(Position position) {
+        scenario.simulation.waitUntil("every node serves", cluster::isServing);
+        for (SimulatedNode node : cluster.getNodes()) {
+            for (int maxStalenessMillis : List.of(0, 60_000)) {
+                Bounds bounds = new Bounds(maxStalenessMillis, List.of(position));
+                assertThat(List.of(sendRead(false, 0, bounds, node.getId()), sendRead(true, 1, bounds, node.getId())))
+                        .allMatch(response ->
+                                response instanceof Refusal refusal && refusal.code() == ErrorCode.INVALID_TOKEN);
+            }
+        }
+    }
+
+    private void restartFromCheckpoints() {
+        cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
+        scenario.runForMillis(300);
+        cluster.getNodes().forEach(SimulatedNode::kill);
+        cluster.getNodes().forEach(SimulatedNode::start);
+    }
+
+    private Response sendRead(boolean isMerchant, int partition, Bounds bounds, int nodeId) {
+        return scenario.sendOnce(new ReadAggregates(isMerchant, scenario.findKey(partition), bounds), nodeId);
+    }
+
+    private boolean isIncomplete(boolean isMerchant, int partition) {
+        return scenario.read(new ReadAggregates(isMerchant, scenario.findKey(partition), Bounds.LINEARIZABLE), 1)
+                .aggregates()
+                .isTimeUncertain();
     }
 
     private void loseDisks() {

@@ -3,11 +3,14 @@ package com.nivaro.velocity.engine.delta;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
 import com.nivaro.velocity.processor.delta.DeltaRun;
+import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.Outbox;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.Arrays;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
@@ -100,7 +103,7 @@ final class DeltaReceiver {
      * Logs a fetched batch. A source trims only what this partition has committed, so {@code trimmedSequence} is logged
      * unless an operator has accepted the loss of committed entries; the deltas through it are then given up.
      */
-    void receiveBatch(long trimmedSequence, ByteReader batch, long nowNanos) {
+    void receiveBatch(long trimmedSequence, ByteReader batch, FeatureGate featureGate, long nowNanos) {
         int batchBytes = batch.getRemaining();
         DeltaBatchHeader header =
                 DeltaBatchHeader.read(new ByteReader(batch.getArray(), batch.getOffset(), batchBytes));
@@ -113,6 +116,9 @@ final class DeltaReceiver {
         }
         long previousSequence = loggedSequences[source];
         if (trimmedSequence > previousSequence) {
+            if (featureGate.isLevelActive(FeatureRange.SECOND_LEVEL)) {
+                log.addInternalCommand(Inbox::writeInexactCommand, nowNanos);
+            }
             log.addInternalCommand(entry -> state.writeSkipCommand(source, trimmedSequence, entry), nowNanos);
             loggedSequences[source] = trimmedSequence;
         }

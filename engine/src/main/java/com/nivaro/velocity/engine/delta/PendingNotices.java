@@ -5,6 +5,7 @@ import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.KeyFingerprints;
 import com.nivaro.velocity.processor.delta.RunEntry;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -85,7 +86,9 @@ public final class PendingNotices {
 
     /** Returns whether the deltas of the commands of {@code source} through {@code offset} are applied. */
     public boolean reflectsOffset(int source, long offset) {
-        if (inbox.getDeliveredOffset(source) >= offset) {
+        long deliveredOffset = inbox.getDeliveredOffset(source);
+        // Only the source's summary tells how much of an earlier timeline was kept.
+        if (deliveredOffset >= offset && offset >= Timelines.getBaseOffset(deliveredOffset)) {
             return true;
         }
         if (proofs.getAnnouncedOffset(source) < offset) {

@@ -51,7 +51,7 @@ public final class ReplicaDeltas {
         this.raft = raft;
         this.replicaState = replicaState;
         this.isLogAvailable = isLogAvailable;
-        source = new DeltaSource(context.messenger(), partition, raft, replicaState);
+        source = new DeltaSource(context.messenger(), context.host().getFeatureGate(), partition, raft, replicaState);
         responder = new BatchResponder(context, replicaState);
         trimmer = new OutboxTrimmer(context, partition, raft);
         outboxAge = new OutboxAge(context.getLayout().getPartitionCount());
@@ -113,7 +113,8 @@ public final class ReplicaDeltas {
 
     public void receiveBatch(ByteReader body, long nowNanos) {
         if (destination.receiver != null) {
-            destination.receiver.receiveBatch(body.readCounter(), body, nowNanos);
+            destination.receiver.receiveBatch(
+                    body.readCounter(), body, context.host().getFeatureGate(), nowNanos);
         }
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.engine.delta;
 
 import com.nivaro.velocity.engine.context.Instants;
+import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.Timelines;
 import java.util.Arrays;
 
@@ -15,6 +16,9 @@ public final class SourceProofs {
     /** By source: the last round that had started when its announced offset rose. */
     private final long[] announcementRounds;
 
+    /** By source, as of its last summary. */
+    private final LostOffsets[] lostOffsets;
+
     private long lastRound;
     private long commonRound = Instants.NEVER;
     private boolean isCommonRoundOutdated;
@@ -26,6 +30,8 @@ public final class SourceProofs {
         provenRounds = new long[partitionCount];
         announcementRounds = new long[partitionCount];
         Arrays.fill(provenRounds, Instants.NEVER);
+        lostOffsets = new LostOffsets[partitionCount];
+        Arrays.fill(lostOffsets, LostOffsets.NONE);
         lastRound = nowNanos;
     }
 
@@ -51,6 +57,10 @@ public final class SourceProofs {
     /** Returns a number that rises whenever a source's offset or round may have changed. */
     public long getChangeCount() {
         return changeCount;
+    }
+
+    public LostOffsets getLostOffsets(int source) {
+        return lostOffsets[source];
     }
 
     int getSourceCount() {
@@ -84,6 +94,11 @@ public final class SourceProofs {
     /** All notices of {@code statement} must have been recorded, and it must leave no gap. */
     void recordStatement(Statement statement) {
         int source = statement.source;
+        if (statement.startOffset == 0) {
+            lostOffsets[source] = statement.lostOffsets != null
+                    ? statement.lostOffsets
+                    : LostOffsets.assumeAllLost(statement.endOffset);
+        }
         if (statement.endOffset > announcedOffsets[source]) {
             announcedOffsets[source] = statement.endOffset;
             announcementRounds[source] = lastRound;
@@ -97,6 +112,7 @@ public final class SourceProofs {
 
     void resetSource(int source) {
         announcedOffsets[source] = 0;
+        lostOffsets[source] = LostOffsets.NONE;
         provenRounds[source] = Instants.NEVER;
         commonRound = Instants.NEVER;
     }

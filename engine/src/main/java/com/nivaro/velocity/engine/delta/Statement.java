@@ -2,8 +2,11 @@ package com.nivaro.velocity.engine.delta;
 
 import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.engine.context.ShardContext;
+import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The reusable header of what one source tells one subscriber: the items that follow announce all deltas for the
@@ -14,6 +17,9 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * <p>The header ends with the {@code i32} size of the items, each of which is a {@code RunEntry}.
  */
 final class Statement {
+    private static final int HAS_PROVEN_ROUND = 1;
+    private static final int HAS_LOST_OFFSETS = 2;
+
     int source;
     long startOffset;
     long endOffset;
@@ -24,22 +30,36 @@ final class Statement {
     /** Unless it is {@link Instants#NEVER}: everything acknowledged before this round started is at or before the end. */
     long provenRound;
 
+    /** What the source has lost. A summary has it from the second feature level on, if the source has accepted a loss. */
+    @Nullable
+    LostOffsets lostOffsets;
+
     /** Advances {@code body} past the statement, and wraps {@code items} around its items. */
     void read(ShardContext context, ByteReader body, ByteReader items) {
         source = context.readPartition(body);
         startOffset = body.readCounter();
         endOffset = startOffset + body.readCounter();
         schemaVersion = body.readCounter();
-        provenRound = body.readBoolean() ? body.readLong() : Instants.NEVER;
+        int flags = body.readByte();
+        if (flags > (HAS_PROVEN_ROUND | HAS_LOST_OFFSETS)) {
+            throw new MalformedDataException("statement flags=%s are unknown".formatted(flags));
+        }
+        provenRound = (flags & HAS_PROVEN_ROUND) != 0 ? body.readLong() : Instants.NEVER;
+        lostOffsets = (flags & HAS_LOST_OFFSETS) != 0 ? LostOffsets.read(body) : null;
         body.readFrame(items);
     }
 
     /** Returns the offset to pass to {@link ByteWriter#endLengthPrefix} after the items. */
     int writeHeader(ByteWriter body) {
         body.writeVarLong(source).writeVarLong(startOffset).writeVarLong(endOffset - startOffset);
-        body.writeVarLong(schemaVersion).writeBoolean(provenRound != Instants.NEVER);
+        body.writeVarLong(schemaVersion)
+                .writeByte((provenRound != Instants.NEVER ? HAS_PROVEN_ROUND : 0)
+                        | (lostOffsets != null ? HAS_LOST_OFFSETS : 0));
         if (provenRound != Instants.NEVER) {
             body.writeLong(provenRound);
+        }
+        if (lostOffsets != null) {
+            lostOffsets.write(body);
         }
         return body.beginLengthPrefix();
     }

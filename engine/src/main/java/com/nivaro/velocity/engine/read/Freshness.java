@@ -1,6 +1,9 @@
 package com.nivaro.velocity.engine.read;
 
+import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
+import org.jspecify.annotations.Nullable;
 
 /** What a replica can prove about the state behind one kind of key. Proofs come in numbered rounds. */
 public interface Freshness {
@@ -21,6 +24,22 @@ public interface Freshness {
 
     /** Returns whether the state reflects the input of {@code partition} through {@code offset}. */
     boolean reflectsPosition(int partition, long offset);
+
+    /** Returns whether accepted data loss has taken {@code offset}. It is final once {@link #reflectsPosition} holds. */
+    boolean hasLostPosition(int partition, long offset);
+
+    /** Returns the refusal of a read whose token names a lost write, or null. */
+    default @Nullable VelocityException findLostPosition(ReadBounds bounds) {
+        for (int index = 0; index < bounds.partitions().length; index++) {
+            if (hasLostPosition(bounds.partitions()[index], bounds.offsets()[index])) {
+                return new VelocityException(
+                        ErrorCode.INVALID_TOKEN,
+                        "the token names offset=%s of partition=%s, which was given up by `velocity node accept-data-loss`; read without it"
+                                .formatted(bounds.offsets()[index], bounds.partitions()[index]));
+            }
+        }
+        return null;
+    }
 
     default boolean reflectsMinPositions(ReadBounds bounds) {
         for (int index = 0; index < bounds.partitions().length; index++) {

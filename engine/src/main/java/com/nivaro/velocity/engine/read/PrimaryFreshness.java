@@ -29,4 +29,9 @@ public record PrimaryFreshness(int ownPartition, RaftReplica raft, PartitionStat
     public boolean reflectsPosition(int partition, long offset) {
         return partition != ownPartition || state.getOffset() >= offset;
     }
+
+    @Override
+    public boolean hasLostPosition(int partition, long offset) {
+        return partition == ownPartition && state.getLostOffsets().contains(offset);
+    }
 }

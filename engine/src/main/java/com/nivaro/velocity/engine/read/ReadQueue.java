@@ -229,7 +229,10 @@ public final class ReadQueue {
                 || (read.freshness.isConfirmed(read.requiredRound, read.keyFingerprint)
                         && (context.clock().isKnown() || !read.prepared.hasAggregates()));
         List<Integer> missingSources = isCurrent ? List.of() : staleness.findMissingSources(read, nowNanos);
-        if (missingSources != null && read.freshness.reflectsMinPositions(read.bounds)) {
+        VelocityException lostPosition = read.freshness.findLostPosition(read.bounds);
+        if (lostPosition != null) {
+            read.request.refuse(lostPosition);
+        } else if (missingSources != null && read.freshness.reflectsMinPositions(read.bounds)) {
             byte[] @Nullable [] stored = findRecords(read);
             if (stored == null) {
                 lookUpRecords(read, nowNanos);

@@ -32,4 +32,9 @@ public record SecondaryFreshness(int ownPartition, PartitionState state, SourceP
         // An answer for a secondary key names a position in this log, which the outbox numbers do not order.
         return (partition != ownPartition || state.getOffset() >= offset) && notices.reflectsOffset(partition, offset);
     }
+
+    @Override
+    public boolean hasLostPosition(int partition, long offset) {
+        return (partition == ownPartition ? state.getLostOffsets() : proofs.getLostOffsets(partition)).contains(offset);
+    }
 }

@@ -9,9 +9,12 @@ import com.nivaro.velocity.engine.delta.CommandLog;
 import com.nivaro.velocity.engine.host.PartitionStorage;
 import com.nivaro.velocity.engine.host.ShardHost;
 import com.nivaro.velocity.processor.PartitionState;
+import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.request.PreparedWrite;
+import com.nivaro.velocity.processor.state.PartitionLineage;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Timelines;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.raft.RaftReplica;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -65,11 +68,15 @@ public final class Owner {
         nextDigestNanos = state.getSchema().isPending() ? nowNanos : nowNanos + DIGEST_INTERVAL_NANOS;
         digestOffset = state.getOffset();
         if (Timelines.getOffsetGap(state.getEpoch(), raft.getEpoch()) > 0) {
-            // This command precedes all others of the timeline. Tokens of lost writes wait until it moves the offset.
+            // This command precedes all others of the timeline. Tokens of lost writes wait until it has them refused.
             UUID randomId =
                     new UUID(context.random().nextLong(), context.random().nextLong());
             UUID timelineId = context.timelineIds().selectId(partition, randomId);
-            proposer.addInternalCommand(entry -> state.writeForkCommand(timelineId, entry), nowNanos);
+            CommandType type = host.getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL)
+                    ? CommandType.START_TIMELINE
+                    : CommandType.FORK;
+            proposer.addInternalCommand(
+                    entry -> PartitionLineage.writeForkCommand(type, timelineId, state.getOffset(), entry), nowNanos);
         }
     }
 

@@ -9,6 +9,7 @@ import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
 import com.nivaro.velocity.processor.delta.DeltaRun;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.protocol.upgrade.FeatureGate;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
@@ -55,7 +56,7 @@ class DeltaStreamTest {
         assertThat(countRequestsAt(2)).isOne();
         assertThat(countRequestsAt(10)).isZero();
         assertThat(countRequestsAt(30)).isOne();
-        receiver.receiveBatch(0, new ByteReader(batch), 0);
+        receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
         assertThat(countRequestsAt(60)).isZero();
     }
 
@@ -76,10 +77,10 @@ class DeltaStreamTest {
         byte[] first = createNextBatch();
         byte[] second = createNextBatch();
 
-        receiver.receiveBatch(0, new ByteReader(second), 0);
+        receiver.receiveBatch(0, new ByteReader(second), FeatureGate.FIRST_LEVEL, 0);
         assertThat(destination.getOffset()).isZero();
         for (byte[] batch : List.of(first, first, second, first)) {
-            receiver.receiveBatch(0, new ByteReader(batch), 0);
+            receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
         }
 
         assertThat(destination.getOffset()).isEqualTo(2);
@@ -103,7 +104,7 @@ class DeltaStreamTest {
     @Test
     void dropsABatchDuringAStepOfLogTime() {
         isSteppingTime = true;
-        receiver.receiveBatch(0, new ByteReader(createNextBatch()), 0);
+        receiver.receiveBatch(0, new ByteReader(createNextBatch()), FeatureGate.FIRST_LEVEL, 0);
 
         assertThat(receiver.getLoggedSequence(0)).isZero();
     }
@@ -111,11 +112,11 @@ class DeltaStreamTest {
     @Test
     void skipsOnlyTrimmedDeltasThatItHasNotLogged() {
         byte[] batch = createNextBatch();
-        receiver.receiveBatch(0, new ByteReader(batch), 0);
-        receiver.receiveBatch(1, new ByteReader(batch), 0);
+        receiver.receiveBatch(0, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
+        receiver.receiveBatch(1, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
         assertThat(destination.getOffset()).isOne();
 
-        receiver.receiveBatch(5, new ByteReader(batch), 0);
+        receiver.receiveBatch(5, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
         assertThat(destination.getDeliveredSequence(0)).isEqualTo(5);
     }
 

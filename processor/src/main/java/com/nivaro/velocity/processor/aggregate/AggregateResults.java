@@ -69,13 +69,14 @@ public final class AggregateResults {
                 .toArray(Coverage[]::new);
     }
 
+    /** Leaves out the {@link InexactColumns}, which no backfill corrects and no pending version waits for. */
     public List<SchemaProgress.IncompleteAggregate> listIncompleteAggregates(long asOf) {
         if (areComplete(allClocks, allCoverages, asOf)) {
             return List.of();
         }
         List<SchemaProgress.IncompleteAggregate> incomplete = new ArrayList<>();
         for (int index = 0; index < aggregates.length; index++) {
-            if (!isComplete(index, asOf)) {
+            if (!areComplete(clocksByAggregate[index], coveragesByAggregate[index], asOf)) {
                 long completionTime = LongStream.concat(
                                 Arrays.stream(coveragesByAggregate[index]).mapToLong(Coverage::estimateCompletionTime),
                                 Arrays.stream(clocksByAggregate[index]).mapToLong(TableClock::getCompletionTime))
@@ -91,7 +92,7 @@ public final class AggregateResults {
     /** Writes the {@code aggregates} encoding. */
     void writeValues(ByteWriter answer) {
         answer.writeVarLong(aggregates.length);
-        boolean areAllComplete = areComplete(allClocks, allCoverages, columns.getResultTime());
+        boolean areAllComplete = areAllComplete(columns.getResultTime());
         for (int index = 0; index < aggregates.length; index++) {
             AggregateDefinition aggregate = aggregates[index];
             if (aggregate == null) {
@@ -161,7 +162,21 @@ public final class AggregateResults {
     }
 
     private boolean isComplete(int index, long asOf) {
-        return areComplete(clocksByAggregate[index], coveragesByAggregate[index], asOf);
+        return areComplete(clocksByAggregate[index], coveragesByAggregate[index], asOf) && asOf >= getExactTime(index);
+    }
+
+    private boolean areAllComplete(long asOf) {
+        return columns.inexactColumns.isEmpty() && areComplete(allClocks, allCoverages, asOf);
+    }
+
+    /** Returns the time from which no accepted data loss affects the aggregate, or 0. */
+    private long getExactTime(int index) {
+        InexactColumns inexact = columns.inexactColumns;
+        return inexact.isEmpty() || aggregates[index] == null
+                ? 0
+                : Math.max(
+                        inexact.getCompletionTime(columns.getColumns().get(columnByAggregate[index])),
+                        inexact.getCompletionTime(columns.getColumns().get(lastColumnByAggregate[index])));
     }
 
     private static boolean areComplete(TableClock[] clocks, Coverage[] coverages, long asOf) {

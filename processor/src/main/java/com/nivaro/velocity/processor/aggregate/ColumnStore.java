@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * that remain.
  */
 public final class ColumnStore implements AutoCloseable {
+    final InexactColumns inexactColumns;
+
     private final List<Column> columns;
 
     /** The number of predecessors. */
@@ -50,7 +52,13 @@ public final class ColumnStore implements AutoCloseable {
     private long resultTime;
 
     private ColumnStore(
-            List<Column> columns, int generation, int[] replayedSlots, WindowStore store, List<ColumnTable> tables) {
+            List<Column> columns,
+            int generation,
+            int[] replayedSlots,
+            WindowStore store,
+            List<ColumnTable> tables,
+            InexactColumns inexactColumns) {
+        this.inexactColumns = inexactColumns;
         this.generation = generation;
         this.columns = columns;
         this.store = store;
@@ -82,7 +90,8 @@ public final class ColumnStore implements AutoCloseable {
                 columns.stream()
                         .skip(replayedCount)
                         .map(column -> new ColumnTable(column, null))
-                        .toList());
+                        .toList(),
+                new InexactColumns());
     }
 
     /**
@@ -105,6 +114,7 @@ public final class ColumnStore implements AutoCloseable {
                 tables[column - replayedCount].dropTable();
             }
         }
+        inexactColumns.retainColumns(nextColumns);
         for (Column column : requiredColumns) {
             if (!nextColumns.contains(column)) {
                 nextColumns.add(column);
@@ -112,7 +122,12 @@ public final class ColumnStore implements AutoCloseable {
             }
         }
         return new ColumnStore(
-                List.copyOf(nextColumns), generation + 1, nextSlots.build().toArray(), store, nextTables);
+                List.copyOf(nextColumns),
+                generation + 1,
+                nextSlots.build().toArray(),
+                store,
+                nextTables,
+                inexactColumns);
     }
 
     public List<Column> getColumns() {

@@ -10,6 +10,7 @@ import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.OutcomeRecord;
 import com.nivaro.velocity.processor.format.RecordKeys;
 import com.nivaro.velocity.processor.request.PreparedAppend;
+import com.nivaro.velocity.processor.state.ApplyProgress;
 import com.nivaro.velocity.processor.state.PartitionComponents;
 import com.nivaro.velocity.processor.state.TimeSteps;
 import com.nivaro.velocity.processor.window.WindowStore;
@@ -131,7 +132,7 @@ public final class EntryApplier {
             }
             if (inbox.needsLossCheck()) {
                 applySteps(body.getArray(), sink);
-                inbox.checkLoss();
+                inbox.checkLoss(components.progress().getLogTime());
             }
         }
     }
@@ -262,6 +263,14 @@ public final class EntryApplier {
             case UNCERTAIN_TIME -> components.progress().markTimeUncertain();
             case RESTORE -> components.restoreGuard().applyRestoreCommand(command);
             case FORK -> components.lineage().applyFork(command, components.feed());
+            case START_TIMELINE -> {
+                ApplyProgress progress = components.progress();
+                progress.setOffset(
+                        components.lineage().applyTimelineStart(command, components.feed(), progress.getOffset()));
+                components.outbox().announceTimeline(progress.getOffset());
+            }
+            case MARK_INEXACT ->
+                components.inbox().applyInexactCommand(components.progress().getLogTime());
             case FORK_CLUSTER -> components.lineage().applyClusterFork(command, components.feed());
             case ACCEPT_RESTORE -> components.restoreGuard().applyAcceptCommand();
             case APPEND,

@@ -12,7 +12,10 @@ public enum DeltaType {
     EVENT(0),
 
     /** Any window inputs, including those that advance the backfill of a column; see {@link BackfillLossDetector}. */
-    BACKFILL(1);
+    BACKFILL(1),
+
+    /** One empty delta, the first of its source after accepted data loss. Only the second feature level has it. */
+    TIMELINE_START(2);
 
     static final int MAX_CODE = 7;
 
@@ -26,6 +29,7 @@ public enum DeltaType {
         return switch (code) {
             case 0 -> EVENT;
             case 1 -> BACKFILL;
+            case 2 -> TIMELINE_START;
             default -> throw new MalformedDataException("unknown delta type=%s".formatted(code));
         };
     }

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.delta;
 
+import com.nivaro.velocity.processor.aggregate.InexactTotals;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
@@ -19,6 +20,9 @@ public final class Inbox {
 
     /** The run that {@link #acceptRun} has returned last. */
     private final DeltaRun run = new DeltaRun();
+
+    /** Whether {@link #run} shows that its source has lost deltas which were applied here. */
+    private boolean hasAppliedLostDeltas;
 
     /** The base time of the next command that this replica writes. Any value is correct; a recent one saves bytes. */
     private long lastEventTime;
@@ -76,7 +80,8 @@ public final class Inbox {
         try {
             int prefixOffset = SizePrefix.beginContent(received.writeHeader(body));
             received.wrapDeltas(uncheckedDeltas);
-            for (int index = 0; index < received.deltaCount; index++) {
+            int inputCount = received.type == DeltaType.TIMELINE_START ? 0 : received.deltaCount;
+            for (int index = 0; index < inputCount; index++) {
                 lastEventTime = windows.transcodeDelta(uncheckedDeltas, baseTime, body);
             }
             uncheckedDeltas.requireEnd();
@@ -97,9 +102,12 @@ public final class Inbox {
             long deliveredSequence = sequenceBySource[source];
             if (run.previousSequence <= deliveredSequence && run.lastSequence > deliveredSequence) {
                 run.wrapDeltas(deltas);
-                for (long sequence = run.lastSequence - run.deltaCount; sequence < deliveredSequence; sequence++) {
+                for (long sequence = run.lastSequence - run.deltaCount;
+                        sequence < deliveredSequence && deltas.hasRemaining();
+                        sequence++) {
                     deltas.skipBytes(deltas.readVarInt());
                 }
+                hasAppliedLostDeltas = run.type == DeltaType.TIMELINE_START && run.previousSequence < deliveredSequence;
                 sequenceBySource[source] = run.lastSequence;
                 offsetBySource[source] = run.sourceOffset;
                 lossDetector.recordDelivery(source);
@@ -114,8 +122,20 @@ public final class Inbox {
         return run.type == DeltaType.BACKFILL || run.startsTimeline();
     }
 
-    public void checkLoss() {
+    public void checkLoss(long logTime) {
         lossDetector.checkRun(run);
+        if (hasAppliedLostDeltas) {
+            applyInexactCommand(logTime);
+        }
+    }
+
+    /** Writes a {@link CommandType#MARK_INEXACT}, which needs the second feature level. */
+    public static void writeInexactCommand(ByteWriter entry) {
+        SizePrefix.endContent(entry, CommandType.MARK_INEXACT.beginCommand(entry));
+    }
+
+    public void applyInexactCommand(long logTime) {
+        new InexactTotals(windows).markAll(logTime);
     }
 
     public static void writeSkipCommand(int source, long sequence, ByteWriter entry) {

@@ -125,6 +125,13 @@ public final class Outbox implements AutoCloseable {
         }
     }
 
+    /** Queues a {@link DeltaType#TIMELINE_START} for every partition, whose reads then wait until it has compared it. */
+    public void announceTimeline(long sourceOffset) {
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            openRuns.endDelta(destination, DeltaType.TIMELINE_START, KeyFingerprints.ANY_KEY, sourceOffset);
+        }
+    }
+
     /** Numbers and queues the deltas of the entry that ends at {@code offset}. No getter shows them before. */
     public void completeEntry(long offset) {
         completedOffset = offset;

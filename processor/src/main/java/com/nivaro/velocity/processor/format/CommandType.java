@@ -94,6 +94,12 @@ public enum CommandType {
     /** The first command after accepted data loss: the new timeline's id, and the {@code var} offset that was kept. */
     FORK(43),
 
+    /** A {@link #FORK} that also moves to a random offset of its timeline, and tells every destination of deltas. */
+    START_TIMELINE(46),
+
+    /** Marks the aggregates of all secondary keys as incomplete until their windows have passed. The body is empty. */
+    MARK_INEXACT(47),
+
     /** Follows {@link #RESTORE}: the id of the backup's cluster, and the {@code var} offset before any omitted write. */
     FORK_CLUSTER(44),
 

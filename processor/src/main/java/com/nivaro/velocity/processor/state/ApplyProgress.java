@@ -70,6 +70,11 @@ public final class ApplyProgress {
         offset++;
     }
 
+    /** Continues at the first offset of a new timeline. */
+    public void setOffset(long firstOffset) {
+        offset = firstOffset;
+    }
+
     public void writePosition(ByteWriter writer) {
         writer.writeVarLong(epoch).writeVarLong(offset);
     }

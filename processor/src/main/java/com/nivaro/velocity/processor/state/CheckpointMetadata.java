@@ -1,5 +1,6 @@
 package com.nivaro.velocity.processor.state;
 
+import com.nivaro.velocity.processor.aggregate.InexactTotals;
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.format.FormatVersions;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -17,12 +18,17 @@ import java.util.function.Supplier;
 public record CheckpointMetadata(int partition, int partitionCount) {
     private static final int VERSION = 5;
 
+    /** Has a section on accepted data loss before the outbox. Only commands of the second feature level fill that. */
+    private static final int DATA_LOSS_VERSION = 6;
+
     /** The format of release 0.1.0, which lacks the sections that {@link #restoreState} reads conditionally. */
     private static final int RELEASED_VERSION = 4;
 
     /** Captures the state. Any thread may call the result, which joins the parts. */
     public Supplier<byte[]> captureState(PartitionComponents components) {
-        ByteWriter metadata = new ByteWriter(1024).writeByte(VERSION);
+        InexactTotals inexactTotals = new InexactTotals(components.windows());
+        boolean hasDataLoss = components.lineage().hasFirstOffsets() || !inexactTotals.isEmpty();
+        ByteWriter metadata = new ByteWriter(1024).writeByte(hasDataLoss ? DATA_LOSS_VERSION : VERSION);
         metadata.writeVarLong(partition).writeVarLong(partitionCount);
         Schema schema = components.getSchema();
         metadata.writeLong(schema.getOriginChecksum());
@@ -41,6 +47,10 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         components.inbox().getLossDetector().writeCheckpoint(metadata);
         components.lineage().writeCheckpoint(metadata);
         new TimeSteps(components).writeCheckpoint(metadata);
+        if (hasDataLoss) {
+            components.lineage().writeFirstOffsets(metadata);
+            inexactTotals.writeCheckpoint(metadata);
+        }
         List<byte[]> outboxParts = components.outbox().encodeCheckpoint();
         ByteWriter lastSection = new ByteWriter();
         components.windows().getRules().writeCheckpoint(lastSection);
@@ -53,8 +63,9 @@ public record CheckpointMetadata(int partition, int partitionCount) {
 
     public void restoreState(byte[] encoded, PartitionComponents components) {
         boolean isReleased = encoded.length > 0 && encoded[0] == RELEASED_VERSION;
+        boolean hasDataLoss = encoded.length > 0 && encoded[0] == DATA_LOSS_VERSION;
         ByteReader metadata = FormatVersions.readVersion(
-                new ByteReader(encoded), isReleased ? RELEASED_VERSION : VERSION, "checkpoint metadata");
+                new ByteReader(encoded), isReleased || hasDataLoss ? encoded[0] : VERSION, "checkpoint metadata");
         int storedPartition = metadata.readVarInt();
         int storedPartitionCount = metadata.readVarInt();
         if (storedPartition != partition || storedPartitionCount != partitionCount) {
@@ -85,6 +96,10 @@ public record CheckpointMetadata(int partition, int partitionCount) {
             components.lineage().restoreCheckpoint(metadata);
         }
         new TimeSteps(components).restoreCheckpoint(metadata, isReleased);
+        if (hasDataLoss) {
+            components.lineage().restoreFirstOffsets(metadata);
+            new InexactTotals(components.windows()).restoreCheckpoint(metadata);
+        }
         components
                 .outbox()
                 .restoreCheckpoint(metadata, isReleased, components.progress().getOffset());

@@ -2,10 +2,15 @@ package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.SizePrefix;
+import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.Timeline;
+import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.stream.Stream;
 
@@ -13,6 +18,9 @@ import java.util.stream.Stream;
 public final class PartitionLineage {
     /** Oldest first. Exactly one has the id {@link Timeline#CURRENT_CLUSTER}. */
     private List<Fork> forks = List.of(new Fork(Timeline.CURRENT_CLUSTER, 0, List.of()));
+
+    /** By the id of each timeline that a {@link CommandType#START_TIMELINE} has started. */
+    private final Map<UUID, Long> firstOffsets = new HashMap<>();
 
     /** The start of a timeline. {@code outcomeCounts} lacks the streams that were added later. */
     private record Fork(UUID id, long keptOffset, List<Long> outcomeCounts) {
@@ -29,6 +37,53 @@ public final class PartitionLineage {
     /** Applies {@link CommandType#FORK}. */
     public void applyFork(ByteReader command, OutcomeFeed feed) {
         addFork(new Fork(Timeline.readId(command), command.readVarLong(), feed.listCounts()));
+    }
+
+    /**
+     * Applies {@link CommandType#START_TIMELINE} at {@code offset}, and returns the offset at which the timeline continues.
+     * That is random, so that tokens differ from those of a lost timeline with the same number that no node remembers.
+     */
+    public long applyTimelineStart(ByteReader command, OutcomeFeed feed, long offset) {
+        applyFork(command, feed);
+        UUID id = forks.getLast().id;
+        long firstOffset = Timelines.getBaseOffset(offset)
+                + Math.floorMod(id.getLeastSignificantBits(), Timelines.MAX_START_OFFSET);
+        firstOffsets.put(id, firstOffset);
+        return firstOffset;
+    }
+
+    /** Returns what the partition, which is at {@code offset}, has skipped. Release 0.1.0 recorded no kept offsets. */
+    public LostOffsets getLostOffsets(long offset) {
+        if (Timelines.getBaseOffset(offset) == 0) {
+            return LostOffsets.NONE;
+        }
+        List<LostOffsets.Range> ranges = new ArrayList<>();
+        for (int index = 0; index < forks.size(); index++) {
+            Fork fork = forks.get(index);
+            long endOffset = index + 1 < forks.size() ? forks.get(index + 1).keptOffset : offset;
+            long nextOffset = firstOffsets.getOrDefault(fork.id, Timelines.getBaseOffset(endOffset));
+            if (nextOffset > fork.keptOffset) {
+                ranges.add(new LostOffsets.Range(fork.keptOffset, nextOffset));
+            }
+        }
+        return new LostOffsets(ranges);
+    }
+
+    boolean hasFirstOffsets() {
+        return !firstOffsets.isEmpty();
+    }
+
+    void writeFirstOffsets(ByteWriter metadata) {
+        forks.forEach(fork -> metadata.writeVarLong(firstOffsets.getOrDefault(fork.id, 0L)));
+    }
+
+    void restoreFirstOffsets(ByteReader metadata) {
+        for (Fork fork : forks) {
+            long firstOffset = metadata.readCounter();
+            if (firstOffset > 0) {
+                firstOffsets.put(fork.id, firstOffset);
+            }
+        }
     }
 
     /** Applies {@link CommandType#FORK_CLUSTER}. */

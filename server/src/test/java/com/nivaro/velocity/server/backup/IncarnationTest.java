@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.ClusterStatus;
+import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Lineage;
 import com.nivaro.velocity.client.OutcomePage;
 import com.nivaro.velocity.client.ReadOptions;
@@ -148,6 +149,16 @@ final class IncarnationTest {
                         "the client has reconnected",
                         () -> client.getStatus().nodes().stream().allMatch(ClusterStatus.Node::reachable));
                 restoredIds.forEach(client::acceptDataLoss);
+                // Some of the kept outcomes have lost their bindings.
+                List<DecisionResult> keptOutcomes = new ArrayList<>();
+                OutcomePage page = null;
+                do {
+                    page = client.readOutcomes(STREAM, page == null ? null : page.cursor(), 100, ReadOptions.DEFAULTS);
+                } while (keptOutcomes.addAll(page.outcomes()));
+                assertThat(keptOutcomes)
+                        .hasSizeGreaterThan(20)
+                        .allMatch(outcome -> client.findOutcome(STREAM, "refund", outcome.idempotencyKey())
+                                .isPresent());
                 client.acceptRestore();
                 refundCharges(client, 100, 160);
                 consumer.assertNextOutcomes(client, 100, 160);

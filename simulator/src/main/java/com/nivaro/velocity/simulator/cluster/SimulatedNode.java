@@ -140,6 +140,11 @@ public final class SimulatedNode {
         files.flags = Set.copyOf(Sets.difference(files.flags, Set.of(ReplicaFlag.COPIED)));
     }
 
+    /** Passes on the highest epoch that the metadata group has recorded, if the process runs. */
+    public void recordReachedEpoch(long epoch) {
+        submitToShards(shard -> shard.recordReachedEpoch(epoch));
+    }
+
     public void requestCheckpoints() {
         submitToShards(Shard::requestCheckpoints);
     }

@@ -68,6 +68,27 @@ public record Call(
             ByteWriter query,
             ReadConstraints options,
             Request.Decoder<T> decoder) {
+        if (options.maxStalenessMillis() == 0 || !hasWrittenOffsets()) {
+            return submitReadOnce(type, partition, secondaryKey, query, options, decoder);
+        }
+        // Accepted data loss can take a write of this client. A current read reflects all others without naming them.
+        Call untimedCall = new Call(submitter, cluster, deadlineNanos);
+        ReadConstraints current = new ReadConstraints.Fixed(0, options.minPosition(), options.pinnedNodeId());
+        return untimedCall
+                .submitReadOnce(type, partition, secondaryKey, query, options, decoder)
+                .exceptionallyCompose(failure ->
+                        failure instanceof VelocityException refusal && refusal.getCode() == ErrorCode.INVALID_TOKEN
+                                ? untimedCall.submitReadOnce(type, partition, secondaryKey, query, current, decoder)
+                                : CompletableFuture.failedFuture(failure));
+    }
+
+    private <T> CompletableFuture<T> submitReadOnce(
+            FrameType type,
+            int partition,
+            boolean secondaryKey,
+            ByteWriter query,
+            ReadConstraints options,
+            Request.Decoder<T> decoder) {
         ByteWriter body = new ByteWriter(query.getSize() + TYPICAL_BOUNDS_BYTES);
         boolean hasMinPosition = writeBounds(body, partition, secondaryKey, options);
         body.writeBytes(query.getArray(), 0, query.getSize());
@@ -138,6 +159,15 @@ public record Call(
         request.encoder = cluster;
         request.timer = timer;
         return submitter.submit(request);
+    }
+
+    private boolean hasWrittenOffsets() {
+        for (int partition = 0; partition < cluster.getLayout().getPartitionCount(); partition++) {
+            if (cluster.getWrittenOffset(partition) > 0) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Only a secondary key depends on partitions other than its own. Returns whether any position was written. */
