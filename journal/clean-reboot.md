@@ -43,4 +43,4 @@ The first sweep had 5 failures in 2,300 seeds. All were in the new fault itself,
 ## Limits
 
 - The peer's process must outlive the reboot.
-- A suspended replica needs that peer even after a mere process restart. If nodes stop in the order 3, 2, 1, then 2 and 3 cannot serve without 1, as they could before.
+- A suspended replica needs that peer even after a mere process restart. If nodes stop in the order 3, 2, 1, then 2 and 3 cannot serve without 1, as they could before. [Serving would be unsafe](clean-stop-order.md).

@@ -40,7 +40,6 @@ its own steps directly.
 
 ## Limits
 
-- After the loss of every disk, the command does create an empty cluster with the old id. A marker that survived could refuse it, but would
-  not survive a reboot, so it was left out.
+- After the loss of every disk and a reboot of every machine, the command creates an empty cluster, [with a new id](repeated-init.md).
 - A repeated command exits with status 0, so that an installer can retry it.
 - If a founder loses its disk before the replicas have first verified each other, the partitions wait for the operator although nothing is lost.

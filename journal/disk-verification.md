@@ -7,7 +7,7 @@ owner without the entry. A disk restored from a backup looks consistent, so a re
 
 ## The rule
 
-A replica starts unverified unless its marker in tmpfs survived and the disk is not behind it. An unverified replica follows and applies,
+A replica starts unverified unless its marker in tmpfs survived and the disk is not behind it, and [a peer confirms that](return-to-previous-machine.md). An unverified replica follows and applies,
 but does not vote, count in a quorum or confirm a read. It becomes verified when:
 
 1. Both peers have answered its nonce with their epoch and last entry, after syncing them. Before answering, a peer drops that
@@ -79,7 +79,7 @@ timeline now also skips the one that those belong to.
 
 ## Limits
 
-- Two old disks that are restored together with reboots can lose acknowledged writes without any wait. Requiring two verified peers for every proof
+- [Two old disks](two-old-disks.md) that nothing exposes can lose acknowledged writes without any wait. Requiring two verified peers for every proof
   would close that, and would make each power loss on all nodes wait for an operator.
 - A power loss while another zone is down waits for that zone. Trusting a consistent disk instead failed 10 of 157 seeds.
-- If all three disks of a partition are lost a second time and no surviving partition has a delta from the lost timeline, its epochs and offsets are used again.
+- If all three disks of a partition are lost a second time and no reachable node has seen the lost timeline, its epochs are used again, but [not its offsets](tokens-after-data-loss.md#timelines).

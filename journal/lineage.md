@@ -21,8 +21,7 @@ Nodes are restored by separate commands that cannot reach each other. Only the l
 | The lowest node always proposes at once | A restore without that node's zone never starts. With a timeout for the others, two ids arise whenever the first node loads its checkpoints for longer. |
 | **Each node proposes a map with a random id; the lowest restored node of a waiting majority wins** | Chosen. No format and no client changes. |
 
-The agreement is not consensus. Two nodes can both win if a lower one becomes reachable in the milliseconds in which a higher one passes it over. Their
-maps then have different founder checksums, the nodes refuse each other, and one must be restored again. The price of the choice is that the
+The winner also needs [the locks of a majority](restore-with-two-zones.md). The price of the choice is that the
 `cluster_id` of the status differs from the configured one.
 
 A node that is restored while others of the earlier incarnation still run takes their map, and [counts as a lost disk](metadata-loss.md#a-replica-set-that-is-restored-again).
