@@ -22,7 +22,8 @@ They now store that it happened.
 3. A replica that learns of a generation which its history lacks is **suspect**. It loses its marker and its verification, and continues above that number.
 4. An answer to a nonce counts only after that peer has stored the requester's generation. A vote counts only after such a comparison, which a reset
    connection makes necessary again.
-5. A marker counts once a voter whose own disk is verified or has a marker has compared without objection. For a suspended marker that must be its peer.
+5. A marker counts once a voter whose own disk is verified or has a marker has compared without objection. For a suspended marker that must be its peer, unless
+   that peer has lost its disk. My first version lacked this exception, and hung after a stop of all nodes with one emptied directory.
 6. The base number rises only on a verified replica, and only to a generation that a voter has stored. Every later run that is verified by both peers
    therefore has a higher number than the base of any disk that was left behind, however often that disk restarts.
 7. A verified replica passes on what it has stored of third parties, so a rebuilt or new replica knows it before it vouches.
@@ -70,5 +71,6 @@ reduces a generation to whether the current disk and its copy contain it, so the
 
 ## What remains
 
+A return to a suspended marker is invisible if the one peer that knew of the later run has lost its disk too.
 A rollback with memory is invisible if the only reachable peer has seen nothing after the snapshot: it went down within a second of it, or before. That peer and the
 rolled-back node are then in exactly the state of a history in which the later writes never happened, and in which they must serve ([proof](two-old-disks.md#what-cannot-be-detected)).

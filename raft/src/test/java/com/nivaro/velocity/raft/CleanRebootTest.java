@@ -158,6 +158,18 @@ class CleanRebootTest {
     }
 
     @Test
+    void rebuildsItsPeerWhoseDiskWasEmptiedAfterAllNodesStopped() {
+        group.waitUntil(node.replica::prepareReboot);
+        group.nodes.forEach(each -> each.isPeerReachable = _ -> true);
+        group.getNode(1).startWithEmptyDisk();
+        node.start(UNVERIFIED);
+        group.getNode(3).start(VERIFIED);
+        group.commitValue(3);
+        group.waitUntil(() -> group.getNode(1).isMarkedVerified);
+        assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3);
+    }
+
+    @Test
     void keepsItsMarkerWhileBothPeersAreReachable() {
         node.isPeerReachable = _ -> true;
         assertThat(node.replica.prepareReboot()).isTrue();

@@ -80,8 +80,7 @@ public final class Verification {
             return;
         }
         if (!context.getHardState().isLost()
-                && (response.hasFlag(VerifyResponse.CERTIFIED)
-                        || (peerId == context.suspensionPeerId && generations.isVouchedBy(peerId)))) {
+                && (response.hasFlag(VerifyResponse.CERTIFIED) || resumesSuspension(peerId, response))) {
             isProven = true;
         }
         completedVersion = Math.max(completedVersion, response.completedVersion());
@@ -227,6 +226,13 @@ public final class Verification {
         return sourceId == NO_NODE
                 ? "verifying that this disk is current"
                 : "catching up with the log of node %s".formatted(sourceId);
+    }
+
+    /** A peer that has lost its disk cannot vouch for the marker, and is rebuilt only once the third replica has. */
+    private boolean resumesSuspension(int peerId, VerifyResponse response) {
+        return peerId == context.suspensionPeerId
+                && (generations.isVouchedBy(peerId)
+                        || (response.hasFlag(VerifyResponse.LOST) && generations.isVouched()));
     }
 
     private void sendRequests() {
