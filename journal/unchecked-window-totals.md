@@ -9,6 +9,6 @@
   - *Page checksums* (`PageChecksums`). Exact sliding totals can have millions of short-lived keys, and a second set of totals for reads, which probes do not reach.
     Each page of them has a running sum, which the replica verifies in turn, also while it is idle. A replica that finds a wrong sum quarantines itself and is copied.
 - **Rejected.** A hash of all tables at one offset stops the shard for as long as the scan takes. A range of key hashes is no shortcut, since each replica has its own seed.
-- **Limits.** Answers before the detection can be wrong. A pass of probes takes 5 s for about 2,000 keys of a partition, and needs the partition to log commands.
+- **Limits.** Answers before the detection can be wrong. A pass of probes takes 5 s for about 2,000 keys of a partition, or 10 minutes while it is idle.
 - **Tests.** `DamagedWindowTest`, `WindowProbesTest`, and in the simulator `DivergenceTest`. Every simulated run and the processor's property tests now compare the probes too.
 - **Cost.** One addition per update of a total. Up to 32 KiB of log and a few milliseconds of apply per partition every 5 s. Probes begin at feature level 2.

@@ -55,6 +55,9 @@ final class PeerDispatcher {
                 replica.getReplicaState()
                         .getDigestComparison()
                         .receiveSample(fromNodeId, frame, inputClock.readNanos());
+            case SUSPECT_DELTAS -> replica.getSuspectDeltaReceiver().receiveReport(fromNodeId, frame);
+            case SUSPECT_DELTAS_LOGGED ->
+                replica.getReplicaState().getSuspectDeltaReporter().receiveConfirmation(frame);
             case DELTA_BATCH -> replica.getDeltas().receiveBatch(frame, inputClock.readNanos());
             case DELIVERED_DELTAS -> replica.getDeltas().receiveDeliveries(frame);
             case FORWARDED_WRITES ->

@@ -5,6 +5,7 @@ import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.context.TrackedStorage;
 import com.nivaro.velocity.engine.delta.ReplicaDeltas;
 import com.nivaro.velocity.engine.delta.ShardDeltas;
+import com.nivaro.velocity.engine.delta.SuspectDeltaReceiver;
 import com.nivaro.velocity.engine.host.RecoveredPartition;
 import com.nivaro.velocity.engine.read.PrimaryFreshness;
 import com.nivaro.velocity.engine.read.ReadQueue;
@@ -29,6 +30,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
     private final RaftReplica raft;
     private final ReplicaState replicaState;
     private final ReplicaDeltas deltas;
+    private final SuspectDeltaReceiver suspectDeltaReceiver;
     private final ReplicaWrites writes;
 
     private ReadQueue reads;
@@ -53,6 +55,7 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         writes = new ReplicaWrites(context, partition, raft, replicaState);
         deltas = new ReplicaDeltas(
                 context, shardDeltas, partition, raft, replicaState, writes::isLogAvailable, nowNanos);
+        suspectDeltaReceiver = new SuspectDeltaReceiver(context, partition, raft);
         reads = createReadQueue(nowNanos);
         String quarantineReason = replicaState.getQuarantineReason();
         if (quarantineReason != null) {
@@ -89,9 +92,14 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
         return deltas;
     }
 
+    SuspectDeltaReceiver getSuspectDeltaReceiver() {
+        return suspectDeltaReceiver;
+    }
+
     /** Does all work that is due, and returns the next deadline. */
     long poll(long nowNanos) {
         deltas.proposeCommands(writes.findCommandLog(), nowNanos);
+        suspectDeltaReceiver.poll(writes.findCommandLog(), nowNanos);
         long deadline = writes.proposeCommands(nowNanos);
         deadline = Math.min(deadline, raft.poll(nowNanos));
         deadline = Math.min(deadline, writes.poll(nowNanos));

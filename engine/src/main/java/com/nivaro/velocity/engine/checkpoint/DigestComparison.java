@@ -81,6 +81,12 @@ public final class DigestComparison {
     /** Whether that was not so in an earlier interval, since the last agreement of the digests. */
     private boolean hasUnconfirmedInterval;
 
+    /** Whether the replica was out of quarantine, and so could send deltas, at any time since {@link #ownSample}. */
+    private boolean hasServed;
+
+    private boolean isContradicted;
+    private boolean hasRecordComparisonTimedOut;
+
     DigestComparison(
             ShardContext context,
             int partition,
@@ -117,9 +123,14 @@ public final class DigestComparison {
         return isOutvoted;
     }
 
-    /** Returns whether the state is known to be wrong, and no peer has confirmed the records from which it sent deltas. */
-    boolean hasSuspectDeltas() {
-        return isOutvoted && !areRecordsConfirmed();
+    /**
+     * Returns whether this replica is quarantined, and no peer has confirmed the records from which it sent deltas. Both
+     * sides of a dispute say so, because a restart can end it without showing which was wrong. A copy leaves that to its source.
+     */
+    boolean hasSuspectDeltas(long nowNanos) {
+        return findQuarantineReason(nowNanos) != null
+                && !areRecordsConfirmed()
+                && ((isContradicted && (isOutvoted || !isCopy)) || hasRecordComparisonTimedOut);
     }
 
     /** Keeps the peers' last samples, which show whether the source of a copy is quarantined. */
@@ -150,12 +161,14 @@ public final class DigestComparison {
 
     /** Needs no deadline, because a replica is polled at every heartbeat. */
     void poll(long nowNanos) {
+        hasServed |= findQuarantineReason(nowNanos) == null;
         if (digest.getSampleOffset() != ownSample.offset()) {
             ownSample = new Sample(digest.getSampleOffset(), digest.getSampleValue());
             nextSendNanos = nowNanos;
-            hasUnconfirmedInterval |= !isIntervalConfirmed || digest.getSampleCount() > sampleCount + 1;
+            hasUnconfirmedInterval |= !isIntervalConfirmed || (hasServed && digest.getSampleCount() > sampleCount + 1);
             // The sample of a restored checkpoint is from before this process sent any delta.
-            isIntervalConfirmed = digest.getSampleCount() == 0;
+            isIntervalConfirmed = !hasServed || digest.getSampleCount() == 0;
+            hasServed = findQuarantineReason(nowNanos) == null;
             sampleCount = digest.getSampleCount();
             if (digest.getMismatchCount() > mismatchCount) {
                 // The log keeps this evidence, so it also takes effect after a restart, before any peer is heard.
@@ -189,8 +202,10 @@ public final class DigestComparison {
             damageNanos = nowNanos;
             recordMismatch(nowNanos);
         }
-        isOutvoted |= damageOffset >= 0
-                && (areRecordsConfirmed() || nowNanos - damageNanos > RECORD_COMPARISON_TIMEOUT_NANOS);
+        if (damageOffset >= 0 && !isOutvoted) {
+            hasRecordComparisonTimedOut = nowNanos - damageNanos > RECORD_COMPARISON_TIMEOUT_NANOS;
+            isOutvoted = areRecordsConfirmed() || hasRecordComparisonTimedOut;
+        }
     }
 
     private boolean areRecordsConfirmed() {
@@ -221,7 +236,7 @@ public final class DigestComparison {
                 .toList();
         List<Sample> independentSamples =
                 votes.stream().filter(vote -> !vote.isCopy()).map(Vote::sample).toList();
-        boolean isContradicted = votes.stream().anyMatch(vote -> !vote.sample().equals(ownSample));
+        isContradicted = votes.stream().anyMatch(vote -> !vote.sample().equals(ownSample));
         isIntervalConfirmed |= votes.stream()
                 .anyMatch(vote -> !vote.isCopy() && Objects.equals(vote.recordHash(), digest.getSampleRecordHash()));
         if ((!isContradicted && votes.size() >= 2) || (!isCopy && independentSamples.contains(ownSample))) {

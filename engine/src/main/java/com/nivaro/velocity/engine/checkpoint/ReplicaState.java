@@ -36,6 +36,7 @@ public final class ReplicaState implements AutoCloseable {
     private final Listener listener;
 
     private final ReplicaFlagWriter flagWriter;
+    private final SuspectDeltaReporter suspectDeltaReporter;
     private final Set<ReplicaFlag> flags = EnumSet.noneOf(ReplicaFlag.class);
     private PartitionState state;
     private Checkpointer checkpointer;
@@ -46,7 +47,9 @@ public final class ReplicaState implements AutoCloseable {
     /** See {@link RestoredCheckpoint#loadFailure}. */
     private @Nullable String loadFailure;
 
-    private boolean hasSuspectDeltas;
+    /** Whether {@link #suspectDeltaReporter} has been started for the current state. */
+    private boolean hasReportedDeltas;
+
     private int fetchSourceNodeId = NodeAddress.NO_NODE;
     private boolean fetchRunning;
 
@@ -66,7 +69,10 @@ public final class ReplicaState implements AutoCloseable {
         state = checkpoint.state();
         loadFailure = checkpoint.loadFailure();
         flagWriter = new ReplicaFlagWriter(storage, nowNanos);
-        hasSuspectDeltas = storage.getRecoveredFlags().contains(ReplicaFlag.SUSPECT_DELTAS);
+        suspectDeltaReporter = new SuspectDeltaReporter(context, partition);
+        if (storage.getRecoveredFlags().contains(ReplicaFlag.SUSPECT_DELTAS)) {
+            suspectDeltaReporter.startReport(nowNanos);
+        }
         attachState(checkpoint.point().index(), storage.getRecoveredFlags(), nowNanos);
         quarantineReason = findQuarantineReason(nowNanos);
     }
@@ -81,6 +87,10 @@ public final class ReplicaState implements AutoCloseable {
 
     public DigestComparison getDigestComparison() {
         return digestComparison;
+    }
+
+    public SuspectDeltaReporter getSuspectDeltaReporter() {
+        return suspectDeltaReporter;
     }
 
     /** Returns why nothing may be answered from the state, which may have diverged or be missing, or null. */
@@ -126,12 +136,17 @@ public final class ReplicaState implements AutoCloseable {
         }
         if (!fetchRunning) {
             updateQuarantine(nowNanos);
+            if (!hasReportedDeltas && digestComparison.hasSuspectDeltas(nowNanos)) {
+                hasReportedDeltas = true;
+                suspectDeltaReporter.startReport(nowNanos);
+            }
             storeFlags(nowNanos);
             // A restart from the checkpoint before a divergence repairs it, and a lagging third replica needs the log.
             checkpointer.setPaused(quarantineReason != null);
             checkpointer.poll(nowNanos);
             backupRecorder.poll(nowNanos);
         }
+        suspectDeltaReporter.poll(nowNanos);
     }
 
     /** Refuses the requests that wait for a checkpoint or a backup, because the replica has moved. */
@@ -165,10 +180,9 @@ public final class ReplicaState implements AutoCloseable {
     }
 
     private void storeFlags(long nowNanos) {
-        hasSuspectDeltas |= digestComparison.hasSuspectDeltas();
         flags.clear();
         digestComparison.addFlags(flags);
-        if (hasSuspectDeltas) {
+        if (suspectDeltaReporter.isPending()) {
             flags.add(ReplicaFlag.SUSPECT_DELTAS);
         }
         flagWriter.poll(flags, nowNanos);
@@ -212,6 +226,7 @@ public final class ReplicaState implements AutoCloseable {
             state.close();
             state = checkpoint.state();
             loadFailure = null;
+            hasReportedDeltas = false;
             DigestComparison previous = digestComparison;
             attachState(checkpoint.point().index(), Set.of(ReplicaFlag.COPIED), nowNanos);
             digestComparison.adoptVotes(previous);

@@ -33,8 +33,14 @@ public enum PeerMessageType {
     LOGGED_WRITES(8),
     /** A reply: incarnation, and the response frames of writes that were not logged, with sequence numbers as ids. */
     REFUSED_WRITES(9),
-    /** Between the replicas of one partition: the offset of the last applied digest command, the digest there, and whether the state is an unconfirmed copy. */
-    DIGEST_SAMPLE(21);
+    /** Between the replicas of one partition: the offset of the last applied digest command, the digest there, and whether the state is an unconfirmed copy. From level 2 also whether it is quarantined, and the hash of the last interval's records. */
+    DIGEST_SAMPLE(21),
+
+    /** From a diverged replica to the owner of every partition, from level 2: its partition, and the id of the report. */
+    SUSPECT_DELTAS(30),
+
+    /** The reply, once the destination has labelled its totals: the destination, and the id of the report. */
+    SUSPECT_DELTAS_LOGGED(31);
 
     private static final PeerMessageType[] TYPES = values();
 

@@ -20,6 +20,11 @@ public final class Divergences implements ShardObserver {
         getStateForInjection(nodeId, partition).getDigest().mixValue(nodeId + 1L);
     }
 
+    /** Makes the replica's digest differ as a wrong record would, from which it could have derived wrong deltas. */
+    public void injectRecordDivergence(int nodeId, int partition) {
+        getStateForInjection(nodeId, partition).getDigest().addRecords(new byte[] {1}, 1);
+    }
+
     /** Adds the window inputs of the replica's checkpoint to its tables again, which changes no record and no input. */
     public void repeatWindowInputs(SimulatedNode node, int partition) {
         PartitionState state = getStateForInjection(node.getId(), partition);
