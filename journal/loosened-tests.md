@@ -28,10 +28,12 @@ Its first attempt failed on a mistake of `RollbackModel`, which compared the nam
 
 - **A return to a previous machine at the first level.** Seed 58, and seed 3 with moves, lost a write and gave one epoch two owners. That is the defect of 0.2.0 which
   the exchange of disk generations removes, and the exchange starts with `upgrade finalize`. The simulator injects this one fault only once every node has the second level.
+- **Every kind of fault on fewer than 12 CPUs.** `.ci/run` leaves that test out there. The group with `kill-all` failed twice on 2 CPUs that other work shared, and passed on 4.
+  The second failure was `UNVERIFIED`: the final audit, with up to 4,096 requests in flight, had one read refused as `overloaded` for 120 s. The text of the first was not kept. The cause is not established.
 - **Late requests.** They measure the machine, and belong to the benchmarks.
 - **Overlapping faults on real processes.** Only moves, transfers and operations overlap with a fault. The simulator overlaps up to 15.
 
 ## Cost
 
-With 12 CPUs or more, the ten clusters run in the background of the class's other tests. On 32 CPUs they ended first, and so added no time. With fewer than 12 they run
+With 12 CPUs or more, the ten clusters run in the background of the class's other tests. On 32 CPUs they ended first, and so added no time. With fewer than 12, `bin/test -Pextended` runs them
 one after another, for an estimated 15 minutes. `.ci/run` tests independent modules concurrently on 16 CPUs or more.
