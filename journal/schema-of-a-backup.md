@@ -25,4 +25,4 @@ keeps the later schema: it does not record the revision of its cut.
 
 ## Cost
 
-Two more reads per backup. A schema change inside the cut, which lasts milliseconds, uses one of the five attempts.
+Two more reads per backup. That of the revisions waits for the updates of secondary keys, so a large backlog can fail a backup until it has drained. A schema change inside the cut, which lasts milliseconds, uses one of the five attempts.

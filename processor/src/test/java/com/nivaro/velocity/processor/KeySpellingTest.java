@@ -5,7 +5,9 @@ import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static com.nivaro.velocity.protocol.frame.FrameType.READ_OUTCOME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.BindingRecord;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
@@ -61,6 +63,22 @@ class KeySpellingTest {
 
     @Test
     void keepsAQuotedKeyThatAnEarlierReleaseHasBound() {
+        bindQuotedKey();
+        replica.executeWrite(BIND, encodeRequest("\"k\"", "c1", 5), NOW);
+        assertThatThrownBy(() -> replica.executeWrite(BIND, encodeRequest("\"k\"", "c2", 5), NOW))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
+    }
+
+    @Test
+    @ExpectedToFail(message = "the unquoted key for another card")
+    void refusesTheUnquotedSpellingOfSuchAKeyForAnotherPrimaryKey() {
+        bindQuotedKey();
+        assertThat(catchThrowable(() -> replica.executeWrite(BIND, encodeRequest("k", "c2", 5), NOW)))
+                .as("the unquoted key for another card")
+                .isNotNull();
+    }
+
+    private void bindQuotedKey() {
         DecisionBody body = DecisionBody.decode(encodeRequest("\"k\"", "c1", 5));
         ByteWriter entry = TestReplica.beginEntry(NOW);
         int prefixOffset = CommandType.BIND.beginCommand(entry);
@@ -68,10 +86,6 @@ class KeySpellingTest {
         entry.writeBytes(BindingRecord.encodeValue(0, body.computeFingerprint()));
         SizePrefix.endContent(entry, prefixOffset);
         replica.applyAsOwner(entry);
-
-        replica.executeWrite(BIND, body.array(), NOW);
-        assertThatThrownBy(() -> replica.executeWrite(BIND, encodeRequest("\"k\"", "c2", 5), NOW))
-                .hasFieldOrPropertyWithValue("code", ErrorCode.IDENTITY_CONFLICT);
     }
 
     private Answers.Decision decide(String idempotencyKey, int amount) {

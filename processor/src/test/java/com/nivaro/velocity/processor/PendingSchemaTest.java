@@ -89,6 +89,22 @@ class PendingSchemaTest {
         assertThat(decide(TIME).reason()).isEqualTo("old_rule");
     }
 
+    /** A replica that is cut off cannot know whether the version still is pending. */
+    @Test
+    void refusesAKeyOfThePendingVersionAsRetryable() {
+        Schema pending = applyVersion(
+                FIRST,
+                EDITED_TEXT
+                        .replace("amount: int}", "amount: int, shop: {type: string, optional: true}}")
+                        .replace("aggregates: {", "aggregates: {shop: {count: {function: count, window: 1h}}, "),
+                false);
+        byte[] read = new Requests(pending, 0).encodeAggregatesRead(1, "s", false);
+
+        assertThat(pending.isPending()).isTrue();
+        assertThatThrownBy(() -> replica.executeRead(FrameType.READ_AGGREGATES, read, TIME))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.AGGREGATE_INCOMPLETE);
+    }
+
     @Test
     void backfillsOnAPartitionThatMissedThePendingRevision() {
         Schema pending = FIRST.parseSuccessor(new SchemaSource(EDITED_TEXT, false), "s.yaml");

@@ -93,12 +93,12 @@ public final class RestoreCommand implements Callable<Integer> {
         BackupCommand.printResult(
                 BackupCommand.describeBackup("restored", backup)
                         .put("cluster_id", clusterId.toString())
-                        .put("lost_since", backup.cutTime().toEpochMilli()),
+                        .put("lost_since", restore.getLostSince().toEpochMilli()),
                 isJson);
         System.err.printf(
                 "Writes between %s and now (%s) may be lost. Decisions are refused until you run"
                         + " `velocity restore accept %s`.%n",
-                backup.cutTime(),
+                restore.getLostSince(),
                 Instant.now().truncatedTo(ChronoUnit.MILLIS),
                 directory == null ? "--servers HOST:PORT" : "--directory " + directory);
         return ExitCode.OK;

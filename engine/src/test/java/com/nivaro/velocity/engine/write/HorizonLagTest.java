@@ -3,6 +3,7 @@ package com.nivaro.velocity.engine.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.host.FakeShardHost;
 import com.nivaro.velocity.processor.PartitionState;
@@ -58,6 +59,21 @@ class HorizonLagTest {
         host.monotonicNanos -= HOUR * 1_000_000;
         runForMillis(HOUR);
         assertThat(horizon.getLagMillis()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(message = "lag after a restart beside running peers")
+    void addsNoLagForIdleTimeThatOnlyItsPeersHaveMeasured() {
+        runForMillis(1_000);
+        long peerUptimeMillis = peerAgeMillis + HOUR;
+        host.advanceClocks(HOUR);
+        context = host.createContext();
+        lag = new HorizonLag(context.clock());
+        peerAgeMillis = peerUptimeMillis;
+        runForMillis(0);
+        assertThat(horizon.getLagMillis())
+                .as("lag after a restart beside running peers")
+                .isZero();
     }
 
     @Test

@@ -2,6 +2,7 @@ package com.nivaro.velocity.processor.request;
 
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
+import com.nivaro.velocity.processor.definition.KeyDefinition;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.delta.Inbox;
 import com.nivaro.velocity.processor.delta.KeyFingerprints;
@@ -64,6 +65,7 @@ public final class ReadRequests {
                     ErrorCode.UNKNOWN_KEY_NAME, "stream %s has no key index=%s".formatted(stream.name(), keyIndex));
         }
         if (stream.keys().get(keyIndex).isDropped()) {
+            requireNotPending(stream.id(), keyIndex);
             throw new VelocityException(
                     ErrorCode.UNKNOWN_KEY_NAME,
                     "key %s has been dropped from stream %s"
@@ -80,6 +82,18 @@ public final class ReadRequests {
                 key,
                 listsSources ? components.inbox() : null,
                 (flags & RequestFlags.ALLOW_PARTIAL) != 0);
+    }
+
+    /** The version may already serve elsewhere, so the refusal of its new key must not be final. */
+    private void requireNotPending(int streamId, int keyIndex) {
+        KeyDefinition declared =
+                components.getSchema().getDeclaredStreams().get(streamId).keys().get(keyIndex);
+        if (!declared.isDropped()) {
+            throw new VelocityException(
+                    ErrorCode.AGGREGATE_INCOMPLETE,
+                    "key %s is new in schema version=%s, which is pending until its aggregates are complete"
+                            .formatted(declared.name(), components.getSchema().getVersion()));
+        }
     }
 
     private PreparedRead prepareEventRead(ByteReader body) {

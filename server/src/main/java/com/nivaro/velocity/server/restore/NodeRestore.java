@@ -35,6 +35,7 @@ import com.nivaro.velocity.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +64,8 @@ public final class NodeRestore {
     private final BackupCatalog catalog;
     private final BackupSettings settings;
     private final Schema schema;
+
+    private final AtomicLong lostSinceMillis = new AtomicLong(Long.MAX_VALUE);
 
     /** No earlier restore can have used this id. */
     private @Nullable UUID createdClusterId;
@@ -92,6 +96,15 @@ public final class NodeRestore {
                 random.getMostSignificantBits(),
                 (random.getLeastSignificantBits() & ~CLUSTER_ID_SUFFIX_MASK) | getClusterIdSuffix());
         return createdClusterId;
+    }
+
+    /**
+     * Returns the start of the lost interval of the partitions restored so far. It precedes the cut if the backup is of a
+     * cluster whose own restore was never accepted.
+     */
+    public Instant getLostSince() {
+        return Instant.ofEpochMilli(
+                Math.min(lostSinceMillis.get(), catalog.cutTime().toEpochMilli()));
     }
 
     public BackupSummary getSummary() {
@@ -189,6 +202,7 @@ public final class NodeRestore {
             var replay = new BackupEntries.Replay(state, point.index());
             source.readEntries(catalog, partition, replay::replayChunk);
             replay.markRestored(catalog.clusterId(), catalog.cutTime().toEpochMilli());
+            lostSinceMillis.accumulateAndGet(state.getLostSinceMillis(), Math::min);
             // The empty configuration replaces the members of the old cluster by the initial voters of the new one.
             var restoredPoint = new RecoveryPoint(
                     point.index() + 1, Math.max(point.epoch(), state.getEpoch()), RecoveryPoint.EMPTY.configuration());

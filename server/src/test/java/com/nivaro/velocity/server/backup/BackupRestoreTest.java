@@ -181,6 +181,22 @@ final class BackupRestoreTest {
     }
 
     @Test
+    void keepsTheLostIntervalOfARestoreThatWasNeverAccepted() throws Exception {
+        Path copy = directory.resolve("unaccepted-backups");
+        try (InProcessCluster restored = restoreCluster(target, "unaccepted");
+                VelocityClient restoredClient = restored.connectClient()) {
+            new BackupRun(restoredClient, copy, new BackupRun.Options(null, UNLIMITED_RATE, _ -> {})).takeBackup();
+        }
+        NodeRestore restore = new StoredBackups(copy).openBackup(null);
+        try (InProcessCluster other = createCluster("restored-twice", restore.createClusterId())) {
+            restore.restoreNode(NodeConfig.load(other.getConfigFile(1)), _ -> {});
+        }
+        assertThat(restore.getLostSince())
+                .isEqualTo(backup.backup().cutTime())
+                .isBefore(restore.getSummary().cutTime());
+    }
+
+    @Test
     void refusesToOverwriteDataOrToReuseAClusterId() throws Exception {
         NodeRestore restore = new StoredBackups(target).openBackup(null);
         assertThatThrownBy(() -> restore.restoreNode(NodeConfig.load(cluster.getConfigFile(1)), _ -> {}))

@@ -1,0 +1,16 @@
+# What the fixes of 0.3.0 cost on the authorization path
+
+`ef833f45` (0.2.0) and `4b99d752` ran alternately, three times each, on an otherwise idle 32-vCPU AMD EPYC machine: three nodes of 7 CPUs and 4 shards, 12 partitions, TLS and authentication, in the zone lab.
+Each run started empty, so the 5-minute window was not full.
+
+`benchmarks/run --rate 250000 --warmup 15s --duration 60s --cpus-per-node 7 --poll-idle-cpus --set ramp_up=10s --auth`
+
+| Commit | p50 ms | p99.9 ms | Maximum ms | Late | CPU µs | Written B | Verdict |
+|---|---|---|---|---|---|---|---|
+| `ef833f45` | 5.9, 5.4, 5.3 | 22.1, 11.2, 48.9 | 57, 25, 83 | 22,241, 232, 45,549 | 31.5, 28.6, 27.9 | 193, 197, 198 | missed with a late generator, held, missed |
+| `4b99d752` | 5.6, 5.2, 5.2 | 15.6, 8.8, 8.9 | 90, 18, 21 | 9,167, 0, 6 | 30.5, 29.4, 28.7 | 202, 209, 201 | missed, held, held |
+
+No run had a wrong answer. CPU time is equal within the spread, and 2 to 6% more bytes are written. The first pair had 0.5 to 0.9% of steal, and in the last run of 0.2.0 the fsync probe took up to 52 ms,
+so the tails show no gain.
+
+The measured commit precedes the budgets of stored records and answers, and the labels after data loss. Guarded appends, which now keep entries for late events, were not measured.
