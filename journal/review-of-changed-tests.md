@@ -1,0 +1,45 @@
+# Review of the changed tests
+
+A model that wrote none of the changes read, at commit `018ceca4` and without running anything, every hunk since `ef833f45` that changes or removes a line of the tests, `checker`, `simulator`, `testkit` or `.ci`, and every `@ExpectedToFail` test.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `DiskFaults.damageRecordFile`, `FaultSuite.createNodeSettings` | The damage is not undone, and the file must be replaced. The wait for ownership is removed, and a scrub starts 10 s after the node | Stricter on repair, **weaker** on reads: the scrub can repair the file before the node owns the partition, so a lookup that ignores a checksum can pass. Repair: call `waitForOwnership` again, and delay that node's first scrub until after it |
+| `.ci/run` | Excludes the tag `all-fault-kinds` below 12 CPUs | No older test is lost, but this is **not a fix**: the group with `kill-all` failed twice on 2 CPUs, and the cause is unknown. Repair: find the cause, or list the failure as an open bug |
+| Simulator scenario tests, `FeatureActivation` | All ran at the first feature level, then the only one. Now all run at the second, and one random seed in five starts at the first | **Weaker** for a cluster that is not finalized: a defect in the first level's data-loss, divergence or clock paths can pass. The last phase of a random run is always at the second level. Repair: run `AcceptedDataLossTest`, `DivergenceTest` and `ClockScenariosTest` at the first level too |
+| `HistoryChecker.checkTime` | An unlabelled append has a lower bound on `as_of`, and no label may precede the first fault. A labelled answer loses its lower bound after any clock has lost time; before, only after a slow wall clock | Stricter overall, **weaker** in one case: after a slow monotonic clock alone, a labelled answer of any age passes. Repair: set `firstLossNanos` only for the wall clock |
+| `ClockTolerance`, simulator `ClockFaults` and `SimulatedClock` | Excuse the time that both clocks lost within the answer's age, instead of a day. The monotonic clock steps back by up to a day, instead of 500 ms | Stricter overall, **weaker** in one case: the correction of a fast wall clock counts as a loss, so with a slow monotonic clock it excuses seconds, instead of 4 ms. Repair: do not record a step back to the true time as a loss |
+| `PartitionStoreTest`, four reset tests | Assert damage and the retained checkpoint index instead of a reset, except for the manifest | Intended, but **weaker** on recovery: each case also showed that the store was usable afterwards. No replacement shows that for a missing or truncated segment, dictionary or window file. Repair: parameterize `CheckpointTransferTest.replacesAStoreThatLacksAFile` over those files and truncation |
+| `ClusterCreationTest`, three lost disks | Deletes two markers before the start; adds a refused `init` and a refused token | Stricter on `init`, **weaker** on the start: a cluster that creates itself when all three markers survive passes. Repair: delete the markers after `assertWaitsForInitialization` |
+| `ClusterCreationTest.leavesLostDisksLostWhenRunByMistake` | Deletes the markers of the two lost disks | Intended, same assertions; with the markers, `init` is refused earlier |
+| `FaultInjector`, `RebootFaults` | New fault `RETURN_TO_PREVIOUS_MACHINE`, omitted at the first level. It changes every seed's random draws | Stricter. The omission hides a lost write at the first level, which has **no expected-to-fail test** |
+| `PairedDiskFaults` | Adds two old disks and a check of totals; also wipes all disks on a later timeline, and then supplies the metadata group's epoch | Stricter. The supplied epoch is 0 in every case that ran before. The case of one old and one wiped disk is half as frequent |
+| `PartitionFiles`, `SimulatedStorage`, `SimulatedStore`, `SimulatedShard`, `Divergences` | Model stored flags, entries left on disk, unloadable checkpoints and the product's monotonic clock | As strict or stricter |
+| `ClockScenariosTest.reportsAndRepairsALogTimeThatIsAhead` | The clocks step while the nodes are down | Intended, same assertions; `disputesAStepOfAllClocksAndLosesNothing` covers the step on running nodes |
+| `ClockScenariosTest.keepsServingAndElectingAfterMonotonicClocksStepBack`, `ClockSamplerTest` | Expect service and a discarded measurement instead of a refusal | Intended, as strict |
+| `ClockScenariosTest`, other hunks | Assert an append's label; the audit no longer excuses unlabelled appends | Stricter |
+| `DivergenceTest.restartsFollowersWhoseLogsHoldTheDigestsOfADivergedOwner` | Default checkpoint interval; a second case with a long quarantine | Stricter; the first case still requires no transfer |
+| `DivergenceTest.letsNoCopyOutvoteAReplicaUntilTheOperatorAcceptsIt` | The checkpoints precede the quarantine. A restart must not end the dispute, and reads must be refused | Intended, stricter |
+| `StoredStateTest` | Compares the digests after each state's command instead of the commands' bytes | Stricter: it compares the new sample, which includes window values, instead of the previous one |
+| `StoreFailureTest`, `CheckpointTransferTest`, `MigrationTest`, `DiskFailureTest`, `StoreFixture` | Expect damage with the files retained instead of a reset | Intended, as strict |
+| `ClusterProbe.OWNERSHIP_TIMEOUT` | 8 s to 45 s | Stricter: its expiry never failed a test, and a longer wait makes clock faults hit owners more often |
+| `FaultSuite`, `FaultSuiteTest` | Check gaps, errors and hits; repeat only a fault that missed | Stricter |
+| Testkit `ClockFaults` | Both clocks can also step back together, which changes the random draws | Stricter |
+| `Operator`, `SchemaChange`, `SchemaSequence` | More rollback targets | Stricter; the exact text is still compared where it was before |
+| `MoveRecoveryRun`, `SchemaChangePropertyTest` | No repeated plans; 10 tries instead of 6 | Stricter |
+| `ConsumerLoopTest`, deleted records | Expects a stop and offset 1 instead of a skip | Intended, stricter |
+| `ConsumerLoopTest`, other hunks | Exactly the start offset instead of no commit; a `do` loop; `time=none` for records that had no timestamp | Intended, as strict |
+| `AppendTest`, `ModelPropertyTest` | A conflict more than 10 s ahead is `invalid_input` | Intended, as strict; the conflict at exactly 10 s is asserted |
+| `AcceptedDataLossTest` | A lost token is refused on every node, and labels are asserted; the counts are unchanged | Intended, stricter |
+| `BackupRestoreTest` | An unscheduled backup no longer clears the schedule | Intended, as strict; a scheduled backup must still clear the problem |
+| `WireEncodingTest` | Accepts one more truncated length, the frame of 0.2.0 | Intended; the decoded value is asserted exactly |
+| `canonical-bytes.txt` | Six more lookup keys, for quoted idempotency keys | Intended; no existing line has changed |
+| `VerificationTest` | Two filters also pass the generation messages | Intended, as strict; they still drop log and vote messages |
+| `HttpMemoryTest` | The readiness probe matches the refusal's text instead of status 404 | As strict; the assertions are unchanged |
+| `ReleasedDataTest` | Also reads the data of 0.2.0 | Stricter; the schema of 0.1.0 is unchanged |
+| `MetadataServiceTest`, `DeltaStreamTest`, `DeltaStreamTarget`, `PaymentTraffic` | Select the first level's behaviour explicitly | As strict |
+| `HealthTest`, `FakeNode`, `BatchTest`, `FileImporterTest`, `PlacementTest`, `SimulatedMetadataNode`, `TestNode`, `ClusterClockTest`, `DecisionRulesTest`, `ForkedFeedTest`, `DeferredLookupTest`, `PacedEventLoopTest`, `FeedRecordTarget`, `WalRecoveryTarget` | New signatures, fixtures or cases | As strict |
+| `UndetectableClockFaultsTest.acceptsEventsAfterEventsOfAWrongTimeHaveExpired` | Expected to fail | **Does not isolate its bug**: the first append is unchecked, and any refusal or timeout satisfies it. Repair: assert that the first append is stored, and that a refusal has the expected code and message |
+| `UndetectableClockFaultsTest`, other two; `OldDiskTest`, `BackfillExpiryTest`, `SegmentExpiryTest`, `CursorSizeTest` | Expected to fail | Each sets up its stated bug and asserts the correct result |
+| `ConsumerLoopTest`, two cases | Expected to fail | Show their bugs on a mock consumer. A swallowed exception leaves the offset at 1, so it cannot satisfy them |
+| `AggregateHistorySizeTest` | Expected to fail | Shows the growth of the history, not the refusal at 4 MiB |
