@@ -9,7 +9,7 @@ A model that wrote none of the changes read, at commit `018ceca4` and without ru
 | Simulator scenario tests, `FeatureActivation` | All ran at the first feature level, then the only one. Now all run at the second, and one random seed in five starts at the first | **Weaker** for a cluster that is not finalized: a defect in the first level's data-loss, divergence or clock paths can pass. The last phase of a random run is always at the second level. Repair: run `AcceptedDataLossTest`, `DivergenceTest` and `ClockScenariosTest` at the first level too |
 | `HistoryChecker.checkTime` | An unlabelled append has a lower bound on `as_of`, and no label may precede the first fault. A labelled answer loses its lower bound after any clock has lost time; before, only after a slow wall clock | Stricter overall, **weaker** in one case: after a slow monotonic clock alone, a labelled answer of any age passes. Repair: set `firstLossNanos` only for the wall clock |
 | `ClockTolerance`, simulator `ClockFaults` and `SimulatedClock` | Excuse the time that both clocks lost within the answer's age, instead of a day. The monotonic clock steps back by up to a day, instead of 500 ms | Stricter overall, **weaker** in one case: the correction of a fast wall clock counts as a loss, so with a slow monotonic clock it excuses seconds, instead of 4 ms. Repair: do not record a step back to the true time as a loss |
-| `PartitionStoreTest`, four reset tests | Assert damage and the retained checkpoint index instead of a reset, except for the manifest | Intended, but **weaker** on recovery: each case also showed that the store was usable afterwards. No replacement shows that for a missing or truncated segment, dictionary or window file. Repair: parameterize `CheckpointTransferTest.replacesAStoreThatLacksAFile` over those files and truncation |
+| `PartitionStoreTest`, four reset tests | Assert damage and the retained checkpoint index instead of a reset, except for the manifest | Intended, but **weaker** on recovery: each case also showed that the store was usable afterwards. No replacement shows that for a missing or truncated segment, dictionary or window file. Repair: parameterize `CheckpointTransferTest.replacesAStoreWithAMissingOrTruncatedFile` over those files and truncation |
 | `ClusterCreationTest`, three lost disks | Deletes two markers before the start; adds a refused `init` and a refused token | Stricter on `init`, **weaker** on the start: a cluster that creates itself when all three markers survive passes. Repair: delete the markers after `assertWaitsForInitialization` |
 | `ClusterCreationTest.leavesLostDisksLostWhenRunByMistake` | Deletes the markers of the two lost disks | Intended, same assertions; with the markers, `init` is refused earlier |
 | `FaultInjector`, `RebootFaults` | New fault `RETURN_TO_PREVIOUS_MACHINE`, omitted at the first level. It changes every seed's random draws | Stricter. The omission hides a lost write at the first level, which has **no expected-to-fail test** |
@@ -43,3 +43,8 @@ A model that wrote none of the changes read, at commit `018ceca4` and without ru
 | `UndetectableClockFaultsTest`, other two; `OldDiskTest`, `BackfillExpiryTest`, `SegmentExpiryTest`, `CursorSizeTest` | Expected to fail | Each sets up its stated bug and asserts the correct result |
 | `ConsumerLoopTest`, two cases | Expected to fail | Show their bugs on a mock consumer. A swallowed exception leaves the offset at 1, so it cannot satisfy them |
 | `AggregateHistorySizeTest` | Expected to fail | Shows the growth of the history, not the refusal at 4 MiB |
+
+## Since the review
+
+The copy now replaces a store with a missing or truncated segment or window file, `ClusterCreationTest` starts with all three markers again, and the expected failure of the wrong-time test asserts its first append.
+The other rows that are marked as weaker still stand, and so does the case of a dictionary file.

@@ -59,7 +59,7 @@ final class ClusterCreationTest {
     @Test
     void createsTheClusterOnceFromConcurrentRequestsAndNotAgainAfterAllDisksAreLost() throws Exception {
         List<Future<?>> starts = startInBackground(NODE_IDS);
-        assertWaitsForInitialization();
+        assertWaitsForInitialization("velocity cluster init");
         List<CompletableFuture<Boolean>> results = NODE_IDS.stream()
                 .map(nodeId -> CompletableFuture.supplyAsync(() -> initializeCluster(nodeId, TIMEOUT), starter))
                 .toList();
@@ -76,10 +76,10 @@ final class ClusterCreationTest {
         for (int nodeId : NODE_IDS) {
             cluster.deleteData(nodeId, "");
         }
+        starts = startInBackground(NODE_IDS);
+        assertWaitsForInitialization("velocity restore");
         cluster.deleteMarker(1);
         cluster.deleteMarker(2);
-        starts = startInBackground(NODE_IDS);
-        assertWaitsForInitialization();
         assertThatThrownBy(() -> initializeCluster(1, TIMEOUT))
                 .hasMessageContainingAll("node 3 has run", "velocity restore");
         assertThat(directory.resolve("data-1/founder")).doesNotExist();
@@ -99,7 +99,7 @@ final class ClusterCreationTest {
     void completesAnInitializationThatWasInterruptedAfterSomeNodesWerePrepared() throws Exception {
         Files.createFile(Files.createDirectories(directory.resolve("data-2")).resolve("founder"));
         List<Future<?>> starts = startInBackground(NODE_IDS);
-        assertWaitsForInitialization();
+        assertWaitsForInitialization("velocity cluster init");
         assertThat(initializeCluster(3, TIMEOUT)).isTrue();
         waitUntilServing(starts);
         assertThat(directory.resolve("data-2/founder")).doesNotExist();
@@ -110,9 +110,9 @@ final class ClusterCreationTest {
         Path schemaFile = directory.resolve("schema.yaml");
         Files.writeString(schemaFile, Files.readString(schemaFile).replace("streams:", "streams: !tag"));
         startInBackground(NODE_IDS);
-        assertWaitsForInitialization();
+        assertWaitsForInitialization("velocity cluster init");
         assertThatThrownBy(() -> initializeCluster(1, TIMEOUT)).hasMessageContaining("as a tag");
-        assertWaitsForInitialization();
+        assertWaitsForInitialization("velocity cluster init");
     }
 
     @Test
@@ -183,7 +183,7 @@ final class ClusterCreationTest {
                 .initializeCluster();
     }
 
-    private void assertWaitsForInitialization() throws Exception {
+    private void assertWaitsForInitialization(String expectedCommand) throws Exception {
         waitUntil("every node waits", () -> NODE_IDS.stream().allMatch(this::isWaiting));
         assertThat(sendGet(1, "/healthz").statusCode()).isEqualTo(200);
         assertThat(sendGet(1, "/readyz").statusCode()).isEqualTo(503);
@@ -193,7 +193,7 @@ final class ClusterCreationTest {
                 .build()) {
             assertThatThrownBy(client::getStatus)
                     .isInstanceOf(VelocityException.class)
-                    .hasMessageContaining("velocity cluster init");
+                    .hasMessageContaining(expectedCommand);
         }
     }
 

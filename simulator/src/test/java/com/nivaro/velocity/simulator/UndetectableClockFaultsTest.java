@@ -43,7 +43,7 @@ class UndetectableClockFaultsTest {
     @ExpectedToFail(message = "the append after the repair")
     void acceptsEventsAfterEventsOfAWrongTimeHaveExpired() {
         startCluster(DAY_MILLIS);
-        appendExpiringEvent(1, getTrueMillis() + DAY_MILLIS);
+        assertThat(appendExpiringEvent(1, getTrueMillis() + DAY_MILLIS)).isInstanceOf(Response.Stored.class);
         scenario.runForMillis(6_000);
         scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(0));
         scenario.runForMillis(1_000);

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CheckpointTransferTest {
     private static final long NO_FAULT = Long.MAX_VALUE;
@@ -169,9 +171,15 @@ class CheckpointTransferTest {
         target.assertStateAt(1);
     }
 
-    @Test
-    void replacesAStoreThatLacksAFile() throws Exception {
-        Files.delete(target.findLargestFile("index-.*"));
+    @ParameterizedTest
+    @CsvSource({"index-.*, false", "segment-.*, false", "segment-.*, true", "window-.*, false", "window-.*, true"})
+    void replacesAStoreWithAMissingOrTruncatedFile(String nameRegex, boolean isTruncated) throws Exception {
+        Path file = target.findLargestFile(nameRegex);
+        if (isTruncated) {
+            Files.write(file, new byte[1]);
+        } else {
+            Files.delete(file);
+        }
         target.reopenStore();
 
         transferCheckpoint(2, NO_FAULT);
