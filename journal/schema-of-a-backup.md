@@ -12,7 +12,7 @@ A change between the reading of the cut time and the last step of the cut could 
 
 ## Fix
 
-`BackupRun` reads the schema history before the cut time, and stores that. After the last step it reads every partition's revision with a current read,
+`BackupRun` reads the schema history before the cut time, and stores that. After the last step it reads the revision of each replica that it copies,
 and starts over if one is later. The backup so holds a schema that was committed before its cut, and no partition is ahead of it. The command alone
 changes, so it also works with nodes of 0.2.0.
 
@@ -23,6 +23,9 @@ keeps the later schema: it does not record the revision of its cut.
 
 `SchemaOfCutTest` failed before the fix.
 
+The first version of the fix used the default read of the schema's progress, which waits for the updates of secondary keys. A review showed that a backlog of those
+could then fail a backup. A read of the progress that allows staleness no longer waits for them. `OutboxBacklogTest` makes that read while no update can be delivered, and failed without the node's change.
+
 ## Cost
 
-Two more reads per backup. That of the revisions waits for the updates of secondary keys, so a large backlog can fail a backup until it has drained. A schema change inside the cut, which lasts milliseconds, uses one of the five attempts.
+Two more reads per backup. A schema change inside the cut, which lasts milliseconds, uses one of the five attempts.

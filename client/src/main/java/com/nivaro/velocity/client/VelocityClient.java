@@ -259,6 +259,12 @@ public final class VelocityClient implements AutoCloseable {
                 "run_backup_step", timeout, call -> BackupCalls.runStep(call, ticket, step, nodeIdByPartition));
     }
 
+    /** Returns the schema revision that the replica on {@code nodeId} has applied, for {@code velocity backup}. */
+    public CompletableFuture<Long> readSchemaRevisionAsync(int partition, int nodeId, Duration timeout) {
+        return calls.startCall(
+                "read_schema_revision", timeout, call -> SchemaCalls.readRevision(call, partition, nodeId));
+    }
+
     /** Returns a recent version of the cluster's metadata, also while the metadata group has no leader. */
     public CompletableFuture<MetadataState> getMetadataAsync() {
         return calls.startCall("get_metadata", null, MetadataCalls::readMetadata);

@@ -24,18 +24,29 @@ public final class SchemaCalls {
     public static CompletableFuture<List<SchemaProgress>> readProgress(Call call) {
         List<CompletableFuture<SchemaProgress>> reads = IntStream.range(
                         0, call.cluster().getLayout().getPartitionCount())
-                .mapToObj(partition -> call.submitRead(
-                        FrameType.READ_SCHEMA_PROGRESS,
-                        partition,
-                        true,
-                        new ByteWriter(0),
-                        ReadConstraints.CURRENT,
-                        (answer, answerPartition, nodeId) -> {
-                            ReadHeader.read(answer, answerPartition);
-                            return SchemaProgress.read(answer);
-                        }))
+                .mapToObj(partition -> readProgress(call, partition, ReadConstraints.CURRENT))
                 .toList();
         return FutureResults.whenAllDone(
                 reads, () -> reads.stream().map(FutureResults::getResult).toList());
+    }
+
+    /** Returns the revision that one replica has applied. A read that allows staleness does not wait for deltas. */
+    public static CompletableFuture<Long> readRevision(Call call, int partition, int nodeId) {
+        return readProgress(call, partition, new ReadConstraints.Fixed(1, null, nodeId))
+                .thenApply(progress -> progress.readiness().revision());
+    }
+
+    private static CompletableFuture<SchemaProgress> readProgress(
+            Call call, int partition, ReadConstraints constraints) {
+        return call.submitRead(
+                FrameType.READ_SCHEMA_PROGRESS,
+                partition,
+                true,
+                new ByteWriter(0),
+                constraints,
+                (answer, answerPartition, nodeId) -> {
+                    ReadHeader.read(answer, answerPartition);
+                    return SchemaProgress.read(answer);
+                });
     }
 }

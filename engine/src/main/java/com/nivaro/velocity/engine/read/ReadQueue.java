@@ -103,8 +103,9 @@ public final class ReadQueue {
         ReadBounds bounds = ReadBounds.read(body, context.getLayout().getPartitionCount());
         PreparedRead prepared = state.prepareRead(type, body);
         // A shortage can stop the deltas, and its remedy is a change of the schema, which needs this report.
-        boolean skipsDeltas =
-                type == FrameType.READ_SCHEMA_PROGRESS && context.host().getResourceShortage() != null;
+        // A backup reads the report with a staleness bound, and uses only its revision.
+        boolean skipsDeltas = type == FrameType.READ_SCHEMA_PROGRESS
+                && (bounds.maxStalenessNanos() > 0 || context.host().getResourceShortage() != null);
         boolean isSecondary = prepared.isSecondaryKey() && !skipsDeltas;
         Freshness freshness = isSecondary ? secondaryFreshness : primaryFreshness;
         int weight = Math.max(1, prepared.getRecordKeys().length) + bounds.partitions().length / POSITIONS_PER_WEIGHT;

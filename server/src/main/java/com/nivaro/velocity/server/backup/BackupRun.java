@@ -36,6 +36,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Takes one backup of a running cluster. After a node's failure it starts over, and keeps the files copied so far. */
@@ -144,7 +145,7 @@ public final class BackupRun {
         Instant cutTime = getResult(client.readClusterTimeAsync(stepTimeout));
         runStep(ticket, BackupStep.END_WRITES, nodeIds);
         long totalBytes = runStep(ticket, BackupStep.END_BINDINGS, nodeIds);
-        requireNoLaterRevision(metadata.schemas());
+        requireNoLaterRevision(metadata.schemas(), nodeIds);
 
         target.writeSources(nodeIds);
         var download =
@@ -186,14 +187,19 @@ public final class BackupRun {
     }
 
     /**
-     * The {@code schemas} were committed before the cut. A later revision that a partition has logged may be among the
+     * The {@code schemas} were committed before the cut. A later revision that a source has applied may be among the
      * backup's entries, and could delete at the restore what was acknowledged before the cut.
      */
-    private void requireNoLaterRevision(List<SchemaSource> schemas) throws IOException, InterruptedException {
+    private void requireNoLaterRevision(List<SchemaSource> schemas, List<Integer> nodeIds)
+            throws IOException, InterruptedException {
         long revision = Schema.parseHistory(schemas).getRevision();
-        if (getResult(client.getSchemaProgressAsync()).stream()
-                .anyMatch(partition -> partition.readiness().revision() > revision)) {
-            throw new IOException("the schema changed from revision=%s during the cut".formatted(revision));
+        List<CompletableFuture<Long>> sourceRevisions = IntStream.range(0, nodeIds.size())
+                .mapToObj(partition -> client.readSchemaRevisionAsync(partition, nodeIds.get(partition), stepTimeout))
+                .toList();
+        for (CompletableFuture<Long> sourceRevision : sourceRevisions) {
+            if (getResult(sourceRevision) > revision) {
+                throw new IOException("the schema changed from revision=%s during the cut".formatted(revision));
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.server.creation;
 
 import com.nivaro.velocity.protocol.MetadataState;
+import com.nivaro.velocity.protocol.MonotonicClock;
 import com.nivaro.velocity.protocol.NodeAddress;
 import com.nivaro.velocity.server.config.NodeConfig;
 import com.nivaro.velocity.server.creation.FoundingStep.Kind;
@@ -29,7 +30,7 @@ public final class RestoredMap {
 
     private final NodeConfig config;
     private final MetadataFile file;
-    private long eligibleSinceNanos = System.nanoTime();
+    private long eligibleSinceNanos = MonotonicClock.nanoTime();
 
     /** That of the last attempt to lock the nodes, which is released in every round until one succeeds. */
     private long attemptId;
@@ -85,11 +86,11 @@ public final class RestoredMap {
                 || lowerNodes.stream()
                         .anyMatch(node ->
                                 answers.getOrDefault(node, RestoreAnswer.NOT_RESTORED) != RestoreAnswer.NOT_RESTORED)) {
-            eligibleSinceNanos = System.nanoTime();
+            eligibleSinceNanos = MonotonicClock.nanoTime();
             return false;
         }
         return (answers.keySet().containsAll(lowerNodes) && coversTwoZones(answers))
-                || System.nanoTime() - eligibleSinceNanos > ABSENCE_TIMEOUT.toNanos();
+                || MonotonicClock.nanoTime() - eligibleSinceNanos > ABSENCE_TIMEOUT.toNanos();
     }
 
     private boolean isMajority(Map<NodeAddress, RestoreAnswer> answers) {

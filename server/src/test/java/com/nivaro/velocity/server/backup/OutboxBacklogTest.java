@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.VelocityClient;
+import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ClusterLayout;
 import com.nivaro.velocity.server.InProcessCluster;
 import com.nivaro.velocity.server.config.NodeConfig;
@@ -13,6 +14,7 @@ import com.nivaro.velocity.server.restore.StoredBackups;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -48,6 +50,12 @@ final class OutboxBacklogTest {
                     InProcessCluster.waitUntil(
                             "the copy is complete", () -> countOutboxBytes(client, nodeId) > 25_000_000);
                 }
+                int cardPartition = layout.findPartition(findKey(layout, "card-", 1));
+                assertThat(client.readSchemaRevisionAsync(cardPartition, 1, Duration.ofMinutes(1))
+                                .join())
+                        .as("the revision that a backup checks, while no deltas are delivered")
+                        .isEqualTo(Schema.parseHistory(client.getMetadata().schemas())
+                                .getRevision());
                 cluster.startNode(4);
                 cluster.startNode(5);
                 new BackupRun(client, target, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup();
