@@ -8,4 +8,4 @@
   A quarantined replica takes no periodic checkpoint, so a restart replays its log from before the divergence, and the third replica can catch up from that log and decide.
 - **Limit.** If the divergence is already in a checkpoint and the third replica has to copy one, nothing shows which state is right. All three wait for the operator.
 - **Tests.** `DivergenceTest`, which now has the default checkpoint interval.
-- **Cost.** Accepting a copied state takes the deletion of a file, and no longer only a restart. A sample has 9 more bytes from feature level 2.
+- **Cost.** Accepting a copied state takes the deletion of a file, and no longer only a restart. A sample has 1 more byte, and 9 from feature level 2.

@@ -72,10 +72,10 @@ final class ClockFaults {
                 node.getWallClock().getLostNanos(fromNanos, toNanos) + UNDETECTED_LOSS_MILLIS * Scheduler.MILLISECOND);
     }
 
-    private void recordFault(boolean isSlow) {
+    private void recordFault(boolean isWallClockSlow) {
         long nowNanos = node.getWallClock().getTrueNanos();
         firstFaultNanos = Math.min(firstFaultNanos, nowNanos);
-        firstLossNanos = isSlow ? Math.min(firstLossNanos, nowNanos) : firstLossNanos;
+        firstLossNanos = isWallClockSlow ? Math.min(firstLossNanos, nowNanos) : firstLossNanos;
     }
 
     private void correctClocks() {
@@ -91,7 +91,7 @@ final class ClockFaults {
             case 1 -> List.of(node.getMonotonicClock());
             default -> List.of(node.getWallClock(), node.getMonotonicClock());
         };
-        recordFault(isSlow);
+        recordFault(isSlow && clocks.contains(node.getWallClock()));
         hadMonotonicFault |= clocks.contains(node.getMonotonicClock());
         return clocks;
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Position;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
@@ -20,17 +21,26 @@ import java.util.SplittableRandom;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes 1 and 2 lose their disks while node 3 is behind, so partitions move backwards by different amounts. */
+@ParameterizedClass(name = "featureLevel={0}")
+@ValueSource(ints = {FeatureRange.FIRST_LEVEL, FeatureRange.SECOND_LEVEL})
 class AcceptedDataLossTest {
     private static final int PARTITION_COUNT = ClusterSettings.DEFAULTS.partitionCount();
     private static final int LAGGING_NODE_ID = 3;
     private static final int LONG_COUNT_INDEX = 2;
 
-    private final Scenario scenario = new Scenario();
-    private final SimulatedCluster cluster = scenario.cluster;
+    private final Scenario scenario;
+    private final SimulatedCluster cluster;
+
+    AcceptedDataLossTest(int featureLevel) {
+        scenario = Scenario.startAtFeatureLevel(featureLevel);
+        cluster = scenario.cluster;
+    }
 
     /** The history is not audited, since it contains lost writes. */
     @AfterEach
@@ -47,16 +57,17 @@ class AcceptedDataLossTest {
         loseDisks();
         acceptDataLoss(1);
 
-        assertThat(isIncomplete(true, 1)).isTrue();
+        scenario.assertSecondLevelFix(() -> assertThat(isIncomplete(true, 1)).isTrue());
         assertThat(readCount(false, 0, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(2);
-        assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(7);
+        scenario.assertSecondLevelFix(() -> assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), 1))
+                .isEqualTo(7));
         assertTokenIsRefused(lostPosition);
         assertNewEventsCountOnce();
 
         restartFromCheckpoints();
         assertTokenIsRefused(lostPosition);
         assertThat(readCount(false, 0, new Bounds(0, List.of(keptPosition)), 1)).isEqualTo(2 + PARTITION_COUNT);
-        assertThat(isIncomplete(true, 1)).isTrue();
+        scenario.assertSecondLevelFix(() -> assertThat(isIncomplete(true, 1)).isTrue());
         assertThat(isIncomplete(true, 2)).isFalse();
         assertThat(isIncomplete(false, 1)).isFalse();
     }
@@ -66,6 +77,7 @@ class AcceptedDataLossTest {
     void refusesATokenOfAForgottenTimelineAfterEveryDiskIsRolledBackAgain() {
         cluster.getNodes().forEach(node -> node.getDisk().takeBackup());
         List<Position> lostPositions = new ArrayList<>();
+        List<Response> responses = new ArrayList<>();
         for (int lossIndex = 0; lossIndex < 4; lossIndex++) {
             cluster.getNodes().forEach(SimulatedNode::cutPower);
             cluster.getNode(LAGGING_NODE_ID).getDisk().restoreBackup();
@@ -78,11 +90,12 @@ class AcceptedDataLossTest {
             Position position = appendCharges(0, 1, 1);
             appendCharges(0, 1, 30);
             for (Position lost : lostPositions) {
-                assertThat(sendRead(false, 0, new Bounds(0, List.of(lost)), 1)).isInstanceOf(Refusal.class);
-                assertThat(sendRead(true, 1, new Bounds(0, List.of(lost)), 1)).isInstanceOf(Refusal.class);
+                responses.add(sendRead(false, 0, new Bounds(0, List.of(lost)), 1));
+                responses.add(sendRead(true, 1, new Bounds(0, List.of(lost)), 1));
             }
             lostPositions.add(position);
         }
+        scenario.assertSecondLevelFix(() -> assertThat(responses).hasOnlyElementsOfType(Refusal.class));
     }
 
     @Test
@@ -97,7 +110,7 @@ class AcceptedDataLossTest {
 
         assertThat(readCount(false, 0, Bounds.LINEARIZABLE, 1)).isEqualTo(7);
         assertThat(readCount(true, 1, Bounds.LINEARIZABLE, 1)).isEqualTo(2);
-        assertThat(isIncomplete(true, 1)).isTrue();
+        scenario.assertSecondLevelFix(() -> assertThat(isIncomplete(true, 1)).isTrue());
         assertNewEventsCountOnce();
     }
 
@@ -142,7 +155,9 @@ class AcceptedDataLossTest {
                 cluster.getNode(LAGGING_NODE_ID).start();
             }
             acceptDataLoss(1 + random.nextInt(2));
-            assertTotalsAreExactOrIncomplete();
+            if (scenario.hasSecondLevel()) {
+                assertTotalsAreExactOrIncomplete();
+            }
             assertNewEventsCountOnce();
         }
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.ShardStatus;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
@@ -18,14 +19,21 @@ import com.nivaro.velocity.simulator.history.Response.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node 1 owns the card's partition, and node 2 the merchant's. */
+@ParameterizedClass(name = "featureLevel={0}")
+@ValueSource(ints = {FeatureRange.FIRST_LEVEL, FeatureRange.SECOND_LEVEL})
 class ClockScenariosTest {
     private static final long DAY_MILLIS = 86_400_000;
 
-    private final Scenario scenario = new Scenario();
+    private final Scenario scenario;
+
+    ClockScenariosTest(int featureLevel) {
+        scenario = Scenario.startAtFeatureLevel(featureLevel);
+    }
 
     @AfterEach
     void closeSimulation() {
@@ -57,7 +65,7 @@ class ClockScenariosTest {
 
         assertThat(readCard(1).aggregates().isTimeUncertain()).isTrue();
         assertRefusedForTime(scenario.createCharge(5));
-        if (errorMillis > 0) {
+        if (errorMillis > 0 && scenario.hasSecondLevel()) {
             Append charge = createTimedCharge();
             Appended answer = (Appended) scenario.sendOnce(charge, 3 - scenario.getOwnerId(0));
             assertThat(answer.values()).containsExactly(1L, 5L, 2L, 10L);
@@ -85,7 +93,11 @@ class ClockScenariosTest {
             scenario.runForMillis(400);
         }
 
-        assertThat(scenario.append(createTimedCharge()).values()).containsExactly(1L, 5L, 2L, 10L);
+        if (scenario.hasSecondLevel()) {
+            assertThat(scenario.append(createTimedCharge()).values()).containsExactly(1L, 5L, 2L, 10L);
+        } else {
+            assertRefusedForTime(createTimedCharge());
+        }
         assertThat(listProblems()).anyMatch(problem -> problem.contains("clocks disagree"));
         scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(0));
         auditHistory();
@@ -104,11 +116,16 @@ class ClockScenariosTest {
         scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(DAY_MILLIS - 10_000));
         scenario.runForMillis(1_000);
 
-        assertThat(scenario.append(createTimedCharge()).aggregates().isTimeUncertain())
-                .isTrue();
+        if (scenario.hasSecondLevel()) {
+            assertThat(scenario.append(createTimedCharge()).aggregates().isTimeUncertain())
+                    .isTrue();
+        } else {
+            assertRefusedForTime(createTimedCharge());
+        }
         assertRefusedForTime(scenario.createCharge(5));
         for (int nodeId = 1; nodeId <= 3; nodeId++) {
-            assertThat(readCard(nodeId).values()).containsExactly(1L, 5L, 2L, 10L);
+            assertThat(readCard(nodeId).values())
+                    .isEqualTo(scenario.hasSecondLevel() ? List.of(1L, 5L, 2L, 10L) : List.of(0L, 0L, 1L, 5L));
             assertThat(readCard(nodeId).aggregates().isTimeUncertain()).isTrue();
         }
         assertThat(listProblems()).anyMatch(problem -> problem.contains("clocks have stepped ahead"));

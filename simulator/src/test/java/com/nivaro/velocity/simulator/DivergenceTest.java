@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.engine.host.EngineOptions;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Bounds;
 import com.nivaro.velocity.simulator.history.Operation.ReadAggregates;
@@ -13,19 +14,28 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The scenarios have three partitions on three nodes. Node 1 owns partition 0 at first. */
+@ParameterizedClass(name = "featureLevel={0}")
+@ValueSource(ints = {FeatureRange.FIRST_LEVEL, FeatureRange.SECOND_LEVEL})
 class DivergenceTest {
     /** More than the interval between digest commands, and the time that a replica waits for a confirmation. */
     private static final long DETECTION_MILLIS = 7_000;
 
+    private final int featureLevel;
+
+    DivergenceTest(int featureLevel) {
+        this.featureLevel = featureLevel;
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void rebuildsOnlyTheDivergedReplicaWhetherItIsTheOwnerOrAFollower(int nodeId) {
-        try (Scenario scenario = new Scenario()) {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
             assertThat(scenario.getOwnerId(0)).isEqualTo(1);
             scenario.cluster.getDivergences().injectDivergence(nodeId, 0);
             for (int count = 0; count < 40; count++) {
@@ -37,15 +47,17 @@ class DivergenceTest {
         }
     }
 
+    /** The first level does not compare window values, so its scenario is finalized after the divergence. */
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void rebuildsAReplicaWhoseWindowTablesAloneAreWrong(int nodeId) {
-        try (Scenario scenario = new Scenario()) {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
             scenario.append(scenario.createCharge(5));
             scenario.runForMillis(100);
             scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
             scenario.runForMillis(500);
             scenario.cluster.getDivergences().repeatWindowInputs(scenario.cluster.getNode(nodeId), 0);
+            scenario.cluster.getFeatureActivation().activateSecondLevel();
 
             scenario.runForMillis(DETECTION_MILLIS);
 
@@ -55,7 +67,7 @@ class DivergenceTest {
 
     @Test
     void quarantinesBothReplicasUntilTheThirdDecidesAndKeepsOtherPartitionsServing() {
-        try (Scenario scenario = new Scenario()) {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
             scenario.cluster.getNode(3).kill();
             scenario.cluster.getDivergences().injectDivergence(1, 0);
             scenario.append(scenario.createCharge(5));
@@ -78,7 +90,7 @@ class DivergenceTest {
     @ParameterizedTest
     @CsvSource({"0, 0", "1, 2"})
     void restartsFollowersWhoseLogsHoldTheDigestsOfADivergedOwner(int intervalCount, long expectedTransferCount) {
-        try (Scenario scenario = new Scenario()) {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
             // The next periodic checkpoint is then due after the detection.
             scenario.cluster.getNodes().forEach(SimulatedNode::requestCheckpoints);
             scenario.runForMillis(500);
@@ -100,7 +112,7 @@ class DivergenceTest {
 
     @Test
     void letsNoCopyOutvoteAReplicaUntilTheOperatorAcceptsIt() {
-        try (Scenario scenario = new Scenario()) {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
             storeDisputeInCheckpoints(scenario);
             // The restart discards the entries that node 3 lacks, so it has to copy a checkpoint.
             restartNodes(scenario, 1, 2, 3);
@@ -119,7 +131,7 @@ class DivergenceTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void keepsARestartedReplicaAndItsCopyQuarantinedWhileTheOtherIsDown(int nodeId) {
-        try (Scenario scenario = new Scenario()) {
+        try (Scenario scenario = Scenario.startAtFeatureLevel(featureLevel)) {
             storeDisputeInCheckpoints(scenario);
             scenario.cluster.getNode(3 - nodeId).kill();
 

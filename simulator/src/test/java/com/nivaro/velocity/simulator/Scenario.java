@@ -1,7 +1,10 @@
 package com.nivaro.velocity.simulator;
 
 import static com.nivaro.velocity.simulator.cluster.Scheduler.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.simulator.cluster.ClusterSettings;
 import com.nivaro.velocity.simulator.cluster.Network;
 import com.nivaro.velocity.simulator.cluster.SimulatedCluster;
@@ -47,6 +50,14 @@ final class Scenario implements AutoCloseable {
         simulation.waitUntil("every node serves", cluster::isServing);
     }
 
+    static Scenario startAtFeatureLevel(int featureLevel) {
+        return new Scenario(cluster -> {
+            if (featureLevel == FeatureRange.FIRST_LEVEL) {
+                cluster.getFeatureActivation().disableActivation();
+            }
+        });
+    }
+
     /** Returns a key of {@code partition}, whose preferred owner is node {@code partition + 1}. */
     String findKey(int partition) {
         return findKey(partition, 0);
@@ -80,7 +91,9 @@ final class Scenario implements AutoCloseable {
 
     /** Reads from {@code nodeId}, retrying until it answers. */
     Aggregates read(ReadAggregates read, int nodeId) {
-        return (Aggregates) awaitResponse(callback -> simulation.clients.execute(read, nodeId, callback));
+        Response response = awaitResponse(callback -> simulation.clients.execute(read, nodeId, callback));
+        assertThat(response).isInstanceOf(Aggregates.class);
+        return (Aggregates) response;
     }
 
     Response sendOnce(Operation operation, int nodeId) {
@@ -105,6 +118,19 @@ final class Scenario implements AutoCloseable {
 
     int getOwnerId(int partition) {
         return cluster.findOwner(partition).getId();
+    }
+
+    boolean hasSecondLevel() {
+        return cluster.getFeatureActivation().isActiveOnAllNodes();
+    }
+
+    /** Requires that {@code assertion} passes at the second feature level, and fails at the first, as a known issue. */
+    void assertSecondLevelFix(Runnable assertion) {
+        if (hasSecondLevel()) {
+            assertion.run();
+        } else {
+            assertThatThrownBy(assertion::run).isInstanceOf(AssertionError.class);
+        }
     }
 
     @Override

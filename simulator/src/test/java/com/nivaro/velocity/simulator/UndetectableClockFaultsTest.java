@@ -3,6 +3,7 @@ package com.nivaro.velocity.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.checker.ExpectedToFail;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.simulator.cluster.Scheduler;
 import com.nivaro.velocity.simulator.cluster.SimulatedNode;
 import com.nivaro.velocity.simulator.history.Operation.Append;
@@ -48,9 +49,13 @@ class UndetectableClockFaultsTest {
         scenario.cluster.getNodes().forEach(node -> node.setClockOffsetMillis(0));
         scenario.runForMillis(1_000);
 
-        assertThat(appendExpiringEvent(2, getTrueMillis()))
-                .as("the append after the repair")
-                .isInstanceOf(Response.Stored.class);
+        Response response = appendExpiringEvent(2, getTrueMillis());
+        if (response instanceof Response.Refusal refusal) {
+            // Any other refusal must not pass for the expected failure.
+            assertThat(refusal.code()).isEqualTo(ErrorCode.INVALID_INPUT);
+            assertThat(refusal.message()).contains("an earlier retention has expired events");
+        }
+        assertThat(response).as("the append after the repair").isInstanceOf(Response.Stored.class);
     }
 
     @Test

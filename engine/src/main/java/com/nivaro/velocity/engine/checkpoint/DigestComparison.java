@@ -219,9 +219,11 @@ public final class DigestComparison {
                         .beginMessage(PeerMessageType.DIGEST_SAMPLE, node.id(), partition)
                         .writeVarLong(ownSample.offset())
                         .writeLong(ownSample.value())
-                        .writeBoolean(isCopy);
+                        .writeBoolean(isCopy)
+                        // Release 0.2.0 ignores the rest of the message.
+                        .writeBoolean(findQuarantineReason(nowNanos) != null);
                 if (isSecondLevelActive()) {
-                    body.writeBoolean(findQuarantineReason(nowNanos) != null).writeLong(digest.getSampleRecordHash());
+                    body.writeLong(digest.getSampleRecordHash());
                 }
                 context.messenger().endMessage();
             }

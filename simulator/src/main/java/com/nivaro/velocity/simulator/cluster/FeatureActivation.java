@@ -27,6 +27,15 @@ public final class FeatureActivation {
         }
     }
 
+    /** Keeps every node at the first level, as in a cluster whose upgrade is not finalized. */
+    public void disableActivation() {
+        cluster.getNodes().forEach(node -> activationNanosByNodeId.put(node.getId(), Long.MAX_VALUE));
+    }
+
+    public void activateSecondLevel() {
+        activationNanosByNodeId.clear();
+    }
+
     public boolean isActiveOnAllNodes() {
         return cluster.getNodes().stream()
                 .allMatch(node -> createGate(node.getId()).isLevelActive(FeatureRange.SECOND_LEVEL));

@@ -42,7 +42,9 @@ public final class SimulatedClock {
     /** Sets the clock to the true time plus {@code offsetMillis}, at the normal rate. */
     public void setOffsetMillis(long offsetMillis) {
         endRate();
-        recordStep(scheduler.getNowNanos() + offsetMillis * Scheduler.MILLISECOND - getNanos());
+        // Only the part of the step that ends behind the true time is a loss.
+        long leadNanos = getNanos() - scheduler.getNowNanos();
+        recordStep(offsetMillis * Scheduler.MILLISECOND - Math.min(leadNanos, 0));
         baseTrueNanos = 0;
         baseNanos = offsetMillis * Scheduler.MILLISECOND;
         rate = 1;

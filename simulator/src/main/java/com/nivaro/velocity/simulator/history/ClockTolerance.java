@@ -7,7 +7,7 @@ import java.util.function.LongBinaryOperator;
  * What the clock faults of a run excuse.
  *
  * @param firstFaultNanos when the first fault began. No earlier answer may be marked as uncertain.
- * @param firstLossNanos when a clock first lost time. From then on, an answer that is marked as uncertain may be as of an
+ * @param firstLossNanos when a wall clock first lost time. From then on, an answer that is marked as uncertain may be as of an
  *     earlier time, because the lower clock wins while only two zones hear each other.
  * @param leadMillis how far extrapolation on a fast clock can move {@code as_of} ahead
  * @param faultyNodeId the node whose clocks were wrong, if any

@@ -172,7 +172,16 @@ class CheckpointTransferTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"index-.*, false", "segment-.*, false", "segment-.*, true", "window-.*, false", "window-.*, true"})
+    @CsvSource({
+        "dictionary-.*, false",
+        "dictionary-.*, true",
+        "index-.*, false",
+        "index-.*, true",
+        "segment-.*, false",
+        "segment-.*, true",
+        "window-.*, false",
+        "window-.*, true"
+    })
     void replacesAStoreWithAMissingOrTruncatedFile(String nameRegex, boolean isTruncated) throws Exception {
         Path file = target.findLargestFile(nameRegex);
         if (isTruncated) {
