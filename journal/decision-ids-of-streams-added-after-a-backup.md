@@ -17,7 +17,8 @@ The record key also has the hash of a sensitive primary key, and a restore accep
 The ids of other decisions follow from the idempotency key alone. Cursors and hash keys already use the stream's name.
 
 **Limits.** A stream that was added before `upgrade finalize` keeps ids from its number, so if the backup lacks it, the lost versions must be applied in their order. A stream that was added after the
-finalization keeps its ids only through a backup from after the finalization.
+finalization keeps its ids only through a backup from after the finalization. No rule can avoid this: those ids were acknowledged with a number, and the order that gave it is in nothing that the restore has.
+`AppendDecisionIdTest` has this case, as expected to fail.
 
 **Tests.** `AppendDecisionIdTest`, which failed before, and three cases of `SchemaHistoryTest` for the choice of the rule.
 

@@ -34,5 +34,10 @@ now wipes all disks in any timeline. On real processes, 0 of 60 such reads are n
 ## Cost
 
 The random start and the ranges in summaries need the second feature level; before it, a secondary key refuses the kept tokens from before a loss too. After a loss,
-a lookup of an unknown idempotency key reads every partition. A key whose binding was lost can still take effect once more with a primary key of another partition:
-that binding is part of the data that the operator gave up.
+a lookup of an unknown idempotency key reads every partition.
+
+## What remains
+
+A key whose binding was lost can take effect once more with a primary key of another partition. A retry of the same request replays its kept outcome. `IncarnationTest` shows both, the first as expected to fail.
+The binding's partition cannot know which keys it has lost, so it would have to ask every partition about every new key, for ever. One unavailable partition would then stop all decisions.
+That was not built: the binding is part of the data that the operator gave up, like a lost outcome.

@@ -2,7 +2,9 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.util.Map;
@@ -24,6 +26,19 @@ class AppendDecisionIdTest {
         assertThat(authorize(restored, 2)).as("payouts").isEqualTo(authorize(original, 1));
         assertThat(authorize(restored, 1)).as("deposits").isEqualTo(authorize(original, 2));
         assertThat(authorize(restored, 1)).isNotEqualTo(authorize(restored, 2));
+    }
+
+    @Test
+    @ExpectedToFail(message = "payouts at the first feature level")
+    void keepsTheIdsOfSuchAStreamFromBeforeTheFinalization() {
+        SuccessorRules rules = SuccessorRules.FIRST_LEVEL;
+        Schema original =
+                addStreams(addStreams(FIRST, rules, "charges", "payouts"), rules, "charges", "deposits", "payouts");
+        Schema restored = addStreams(FIRST, rules, "charges", "deposits", "payouts");
+
+        assertThat(authorize(restored, 2))
+                .as("payouts at the first feature level")
+                .isEqualTo(authorize(original, 1));
     }
 
     /** Returns the decision id, which the answer, a retry and the feed agree on. */
@@ -50,8 +65,13 @@ class AppendDecisionIdTest {
     }
 
     private static Schema addStreams(Schema previous, String... names) {
-        return FIRST.resolveSuccessor(previous.parseSuccessor(new SchemaSource(createText(names), false), "next.yaml")
-                .getSource());
+        return addStreams(previous, SuccessorRules.SECOND_LEVEL, names);
+    }
+
+    private static Schema addStreams(Schema previous, SuccessorRules rules, String... names) {
+        return FIRST.resolveSuccessor(
+                previous.parseSuccessor(new SchemaSource(createText(names), false), "next.yaml", rules)
+                        .getSource());
     }
 
     private static String createText(String... names) {

@@ -3,7 +3,9 @@ package com.nivaro.velocity.server.backup;
 import static com.nivaro.velocity.server.backup.PaymentTraffic.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.client.ClusterStatus;
 import com.nivaro.velocity.client.DecisionResult;
 import com.nivaro.velocity.client.Lineage;
@@ -26,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
@@ -104,6 +107,31 @@ final class IncarnationTest {
 
     @Test
     void countsAReplicaSetAsLostIfItIsRestoredAgainWhileItsIncarnationRuns() throws Exception {
+        loseOneReplicaSet((client, keptOutcomes) -> assertThat(keptOutcomes).allMatch(outcome -> {
+            int number = parseRefundNumber(outcome);
+            return client.decide(STREAM, PaymentTraffic.createRefund(number, number + 1))
+                    .replayed();
+        }));
+    }
+
+    @Test
+    @ExpectedToFail(message = "the keys that took effect for a second card")
+    void refusesAKeptOutcomesKeyForAnotherCardAfterItsBindingWasLost() throws Exception {
+        loseOneReplicaSet((client, keptOutcomes) -> assertThat(keptOutcomes)
+                .map(IncarnationTest::parseRefundNumber)
+                .filteredOn(number ->
+                        catchThrowable(() -> client.decide(STREAM, PaymentTraffic.createRefund(number, number + 2)))
+                                == null)
+                .as("the keys that took effect for a second card")
+                .isEmpty());
+    }
+
+    private static int parseRefundNumber(DecisionResult outcome) {
+        return Integer.parseInt(outcome.idempotencyKey().substring("refund-".length()));
+    }
+
+    /** {@code finalCheck} gets the outcomes that the other replica set has kept. */
+    private void loseOneReplicaSet(BiConsumer<VelocityClient, List<DecisionResult>> finalCheck) throws Exception {
         Path backups = directory.resolve("backups");
         try (var source = new InProcessCluster(Files.createDirectory(directory.resolve("source")), "")) {
             source.startAllNodes();
@@ -166,6 +194,7 @@ final class IncarnationTest {
                     assertThat(client.findOutcome(STREAM, "refund", "refund-" + number))
                             .isPresent();
                 }
+                finalCheck.accept(client, keptOutcomes);
             }
         }
     }
