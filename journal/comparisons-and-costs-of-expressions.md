@@ -10,6 +10,8 @@ An independent code review and tests of the core found four defects of the evalu
 | `contains` took quadratic time in apply | A naive search | Knuth-Morris-Pratt |
 
 The first three change results. Decisions take them from `ACTIVATE_RULES` on, so logged ones replay unchanged. A filter must select one set of events, also when a start replays them, so it stores its rules,
-and a stored filter keeps the old ones until its meaning is changed. Only a new filter that the rules can affect gets the new code, and is refused until the upgrade is finalized.
+and a stored filter keeps the old ones for the events that were appended before `ACTIVATE_RULES`. The offset in an event's record decides, so an update, a replay and a backfill
+agree with the append. Only a new filter that the rules can affect gets the new code, and is refused until the upgrade is finalized.
 
 **Tests.** `StandardComparisonTest` asserts both the old and the new results. `LateGuardedAppendTest.comparesZerosByValueOnceTheRulesAreActivated` covers decisions.
+`ReleasedFilterTest` failed while a stored filter kept the old rules for all events.

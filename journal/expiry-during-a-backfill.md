@@ -11,6 +11,3 @@ The count applies to columns that are added at the second feature level.
 **Tests.** `BackfillExpiryTest`.
 
 **Cost.** Expired events stay on disk up to an hour longer during such a backfill.
-
-**Open.** A backfill adds an event after those that arrived since the change. If both have the same key and millisecond, `first` and `last` take the wrong one. An entry
-would need its origin, in memory and in snapshots; that was not built. `BackfillExpiryTest` has the case as an expected failure.

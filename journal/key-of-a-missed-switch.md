@@ -6,6 +6,7 @@ while the other nodes answered.
 A switch changes the revision and not the version, so the client's confirmation found nothing newer. Before the switch the new key has no aggregates, and looked dropped. A replica now refuses a key that its pending
 version declares with the retryable `aggregate_incomplete`, as it already did for a new decision.
 
-The same reading found that a widened `min` or `max` also starts at the switch, so a deposed owner can refuse a valid value. That is open.
+The same reading found that a widened `min` or `max` also starts at the switch, so a deposed owner refused a valid value for good. A field or a parameter
+that only the pending range allows now gets `aggregate_incomplete` too, so `import` and the connector wait for the switch at such a value.
 
-`PendingSchemaTest.refusesAKeyOfThePendingVersionAsRetryable` failed before the fix. The error code of such a read changes, and there is no other cost.
+`PendingSchemaTest.refusesAKeyOfThePendingVersionAsRetryable` and `refusesAValueThatOnlyThePendingRangeAllowsAsRetryable` failed before the fixes. The error code of such a request changes, and there is no other cost.

@@ -69,7 +69,7 @@ final class AggregateBenchmark {
                 time += 4 * HOUR;
                 for (int index = 0; index < CARD_COUNT; index++) {
                     loadKey(windows, new UUID(index, index).toString());
-                    windows.loadEvent(event.wrap(input.getArray(), 0, operation, time, values));
+                    windows.loadEvent(event.wrap(input.getArray(), 0, operation, time, values, true));
                     windows.addLoadedEvent(operation, input.getArray(), time, time, false);
                 }
             }
@@ -96,7 +96,7 @@ final class AggregateBenchmark {
                 input.truncate(operation.keyLength);
                 input.writeVarLong(START_TIME + offset).writeSignedVarLong(offset);
                 reader.wrap(input.getArray(), operation.keyLength, input.getSize() - operation.keyLength);
-                windows.applyInput(operation, reader, START_TIME + index);
+                windows.applyInput(operation, reader, START_TIME + index, _ -> true);
             });
             long readNanos = measureNanos(100_000, _ -> {
                 long asOf = START_TIME + 30 * 24 * HOUR + random.nextInt(eventCount);

@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.aggregate.EvaluationRules;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.SchemaSource;
@@ -65,7 +64,6 @@ class BackfillExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the last of the events with equal times")
     void keepsTheOrderOfArrivalBetweenABackfilledEventAndALaterOneWithItsTime() {
         appendEvent("first", 1, NOW);
         addAggregate("last", NOW);

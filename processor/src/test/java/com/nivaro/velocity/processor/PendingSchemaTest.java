@@ -106,6 +106,25 @@ class PendingSchemaTest {
     }
 
     @Test
+    void refusesAValueThatOnlyThePendingRangeAllowsAsRetryable() {
+        String text = TEXT.replace("amount: int}", "amount: int, tip: {type: int, default: 0, max: 100}}")
+                .replace("target: key,", "target: key, parameters: {level: {type: int, default: 0, max: 100}},");
+        Schema pending = applyVersion(
+                applyVersion(FIRST, text, false), text.replace("> 0", "> 5").replace("max: 100", "max: 200"), false);
+        Requests requests = new Requests(pending, 0);
+
+        Map.of(200L, ErrorCode.AGGREGATE_INCOMPLETE, 201L, ErrorCode.INVALID_INPUT)
+                .forEach((value, expectedCode) -> {
+                    byte[] append = requests.encodeAppend("e", "c", TIME, Map.of("amount", 1L, "tip", value));
+                    byte[] decision = requests.encodeDecision("check", "k", "c", null, Map.of("level", value));
+                    assertThatThrownBy(() -> replica.executeWrite(FrameType.APPEND, append, TIME))
+                            .hasFieldOrPropertyWithValue("code", expectedCode);
+                    assertThatThrownBy(() -> replica.executeWrite(FrameType.DECIDE, decision, TIME))
+                            .hasFieldOrPropertyWithValue("code", expectedCode);
+                });
+    }
+
+    @Test
     void backfillsOnAPartitionThatMissedThePendingRevision() {
         Schema pending = FIRST.parseSuccessor(new SchemaSource(EDITED_TEXT, false), "s.yaml");
 

@@ -24,14 +24,25 @@ public final class AggregatedEvent implements MemberValues {
     private int keyOffset;
     private int keyLength;
     private long time;
+    private boolean wasStoredUnderRules;
 
     public AggregatedEvent(StreamDefinition stream) {
         primaryKeyId = stream.getPrimaryKey().field().id();
     }
 
-    /** {@code array} has the event's record key, which ends with {@code primaryKey}. */
+    /**
+     * Selects an event. {@code array} has its record key, which ends with {@code primaryKey}.
+     *
+     * @param hadActiveRules {@link EvaluationRules#wasActiveAt} the offset of its append
+     */
     public AggregatedEvent wrap(
-            byte[] array, int eventRecordKeyOffset, WindowOperation primaryKey, long eventTime, FieldValues fields) {
+            byte[] array,
+            int eventRecordKeyOffset,
+            WindowOperation primaryKey,
+            long eventTime,
+            FieldValues fields,
+            boolean hadActiveRules) {
+        wasStoredUnderRules = hadActiveRules;
         identityArray = array;
         recordKeyOffset = eventRecordKeyOffset;
         keyOffset = primaryKey.keyOffset;
@@ -69,7 +80,7 @@ public final class AggregatedEvent implements MemberValues {
     }
 
     boolean matches(EventFilter filter) {
-        return filter.matches(evaluator);
+        return filter.matches(evaluator, wasStoredUnderRules);
     }
 
     @Override

@@ -89,12 +89,13 @@ public record Column(
         return (field != null && field.mutable()) || condition.readsMutableField();
     }
 
-    AggregateTable createTable() {
+    AggregateTable createTable(boolean acceptsBackfill) {
         return switch (function) {
             case COUNT, SUM, AVG -> new SumTable(window, field == null);
             case MIN, MAX -> new ExtremumTable(window, function == AggregateFunction.MAX);
             case COUNT_DISTINCT -> new DistinctTable(window, cap);
-            case FIRST, LAST -> new FirstLastTable(window, function == AggregateFunction.LAST, isText());
+            case FIRST, LAST ->
+                new FirstLastTable(window, function == AggregateFunction.LAST, isText(), acceptsBackfill);
         };
     }
 

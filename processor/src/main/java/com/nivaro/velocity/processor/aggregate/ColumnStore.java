@@ -17,6 +17,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -225,7 +226,7 @@ public final class ColumnStore implements AutoCloseable {
         tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
         for (int column = replayedCount; column < columns.size(); column++) {
             if (event.isInColumn(column)) {
-                addToTable(column, time, event, logTime);
+                addToTable(column, time, event, logTime, false);
             }
         }
         if (loadsResults) {
@@ -241,13 +242,29 @@ public final class ColumnStore implements AutoCloseable {
         addReplayedValues(key, array, time, logTime, loadsResults);
     }
 
-    /** Adds a stored event to the {@code selected} columns only, which must have tables. */
-    void backfillEvent(WindowOperation key, byte[] array, long time, Operands event, BitSet selected, long logTime) {
+    /**
+     * Adds a stored event to the {@code selected} columns only, which must have tables. In a column that was added under
+     * the {@link EvaluationRules}, it precedes the events of its time that were stored after the column was added.
+     */
+    void backfillEvent(
+            WindowOperation key,
+            byte[] array,
+            long time,
+            Operands event,
+            BitSet selected,
+            long logTime,
+            LongPredicate hadActiveRulesAt) {
         store.requireOpen();
         tableKey.wrap(key.hash, array, key.keyOffset, key.keyLength);
         for (int column = replayedCount; column < columns.size(); column++) {
             if (selected.get(column) && event.isInColumn(column)) {
-                addToTable(column, time, event, logTime);
+                Coverage coverage = findCoverage(column);
+                addToTable(
+                        column,
+                        time,
+                        event,
+                        logTime,
+                        coverage != null && hadActiveRulesAt.test(coverage.getAddedOffset()));
             }
         }
     }
@@ -363,11 +380,12 @@ public final class ColumnStore implements AutoCloseable {
                 loadsResults ? results : null);
     }
 
-    private void addToTable(int column, long time, Operands event, long logTime) {
+    private void addToTable(int column, long time, Operands event, long logTime, boolean isBackfilled) {
         if (tables[column - replayedCount].isDropped()) {
             return;
         }
         AggregateTable table = tables[column - replayedCount].table;
+        table.setBackfilled(isBackfilled);
         if (columns.get(column).isText()) {
             int offset = event.getTextOffset(column);
             table.addText(tableKey, time, event.getTextArray(), offset, event.getTextLength(column), logTime);

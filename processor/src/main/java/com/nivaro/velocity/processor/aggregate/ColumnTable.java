@@ -13,7 +13,7 @@ final class ColumnTable {
     private boolean isDropped;
 
     ColumnTable(Column column, @Nullable Coverage coverage) {
-        table = column.createTable();
+        table = column.createTable(coverage != null);
         this.coverage = coverage;
     }
 

@@ -15,6 +15,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -227,10 +228,15 @@ public final class KeyWindows implements AutoCloseable {
         columns.addToReplayedColumns(operation, array, event.getTime(), replayedOperands, logTime, false);
     }
 
-    /** Applies the part of an input that follows its key, and returns the input's expiry time. */
-    public long applyInput(WindowOperation operation, ByteReader content, long logTime) {
+    /**
+     * Applies the part of an input that follows its key, and returns the input's expiry time.
+     *
+     * @param hadActiveRulesAt see {@link EvaluationRules#wasActiveAt}
+     */
+    public long applyInput(
+            WindowOperation operation, ByteReader content, long logTime, LongPredicate hadActiveRulesAt) {
         if (operation.inputKind != KIND_RELATIVE_EVENT) {
-            return applyOtherInput(operation, content, logTime);
+            return applyOtherInput(operation, content, logTime, hadActiveRulesAt);
         }
         long time = requireValidTime(operation.baseTime + content.readSignedVarLong());
         operands.read(content);
@@ -238,7 +244,8 @@ public final class KeyWindows implements AutoCloseable {
         return getExpiryTime(time, logTime);
     }
 
-    private long applyOtherInput(WindowOperation operation, ByteReader content, long logTime) {
+    private long applyOtherInput(
+            WindowOperation operation, ByteReader content, long logTime, LongPredicate hadActiveRulesAt) {
         if (operation.inputKind == KIND_SNAPSHOT) {
             columns.restoreEntries(operation, content, logTime);
             return logTime;
@@ -253,7 +260,8 @@ public final class KeyWindows implements AutoCloseable {
         if (operation.inputKind == KIND_EVENT) {
             addLoadedEvent(operation, content.getArray(), time, logTime, false);
         } else if (operation.inputKind == KIND_BACKFILL) {
-            columns.backfillEvent(operation, content.getArray(), time, operands, markedColumns, logTime);
+            columns.backfillEvent(
+                    operation, content.getArray(), time, operands, markedColumns, logTime, hadActiveRulesAt);
         } else {
             BitSet skipped = operation.inputKind == KIND_CORRECTION ? NO_COLUMNS : markedColumns;
             columns.correctEvent(operation, content.getArray(), time, previousOperands, operands, skipped, logTime);

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** A partition's version of the schema, the windows of its key names, and their inputs since the last checkpoint. */
@@ -33,6 +34,7 @@ public final class PartitionWindows implements AutoCloseable {
     private final WindowInputLog inputLog;
     private final ByteReader content = new ByteReader();
     private final EvaluationRules rules = new EvaluationRules(this);
+    private final LongPredicate hadActiveRulesAt = rules::wasActiveAt;
     private final List<EventStatistics> statisticsByStream = new ArrayList<>();
     private final List<ReplayRanges> replayRangesByStream = new ArrayList<>();
 
@@ -257,7 +259,8 @@ public final class PartitionWindows implements AutoCloseable {
 
     private long addToWindows(byte[] array, int end, WindowOperation key, long logTime) {
         int keyEnd = key.keyOffset + key.keyLength;
-        return windows[key.windowsIndex].applyInput(key, content.wrap(array, keyEnd, end - keyEnd), logTime);
+        return windows[key.windowsIndex].applyInput(
+                key, content.wrap(array, keyEnd, end - keyEnd), logTime, hadActiveRulesAt);
     }
 
     /** Reads a key into {@code operation}, and starts to prefetch it. */

@@ -79,7 +79,13 @@ final class EventAggregator {
             boolean loadsTotals) {
         long logTime = progress.getLogTime();
         statistics.addEvent(time);
-        event.wrap(array, recordKeyOffset, primaryKey, time, values);
+        event.wrap(
+                array,
+                recordKeyOffset,
+                primaryKey,
+                time,
+                values,
+                windows.getRules().wasActiveAt(progress.getOffset()));
         if (primary.loadEvent(event)) {
             primary.addLoadedEvent(primaryKey, array, time, logTime, loadsTotals);
             if (replayRanges == null) {
@@ -102,8 +108,9 @@ final class EventAggregator {
     /** Corrects all keys of a stored event, at its own time, after an update of its mutable fields. */
     void correctEvent(byte[] recordKey, EventRecord record, FieldValues before, FieldValues after) {
         loadStoredKey(recordKey);
-        previousEvent.wrap(recordKey, 0, storedKey, record.time(), before);
-        event.wrap(recordKey, 0, storedKey, record.time(), after);
+        boolean hadActiveRules = windows.getRules().wasActiveAt(record.offset());
+        previousEvent.wrap(recordKey, 0, storedKey, record.time(), before, hadActiveRules);
+        event.wrap(recordKey, 0, storedKey, record.time(), after, hadActiveRules);
         for (KeyWindows key : keys) {
             if (key.loadCorrection(previousEvent, event) && key.hasKey(event)) {
                 addInput(key, key.selectCorrectionKind(recordKey, record.offset()));
@@ -112,9 +119,15 @@ final class EventAggregator {
     }
 
     /** Adds a stored event to the columns that {@code lacksEvent} selects. */
-    void backfillEvent(byte[] recordKey, long time, FieldValues values, Predicate<Coverage> lacksEvent) {
+    void backfillEvent(byte[] recordKey, EventRecord record, FieldValues values, Predicate<Coverage> lacksEvent) {
         loadStoredKey(recordKey);
-        event.wrap(recordKey, 0, storedKey, time, values);
+        event.wrap(
+                recordKey,
+                0,
+                storedKey,
+                record.time(),
+                values,
+                windows.getRules().wasActiveAt(record.offset()));
         for (KeyWindows key : keys) {
             if (key.loadBackfill(event, lacksEvent) && key.hasKey(event)) {
                 addInput(key, KeyWindows.KIND_BACKFILL);

@@ -157,12 +157,21 @@ public final class EventReplay implements RecordScan {
     private void addRows(EventColumns columns, int count) {
         byte[] array = columns.primaryKeys.getArray();
         for (int index = 0; index < count; index++) {
-            addEvent(array, keys[index], columns.times[rows[index]], columns.loadFields(rows[index], values));
+            addEvent(
+                    array,
+                    keys[index],
+                    columns.offsets[rows[index]],
+                    columns.times[rows[index]],
+                    columns.loadFields(rows[index], values));
         }
     }
 
-    private void addEvent(byte[] array, WindowOperation key, long time, FieldValues fields) {
-        primary.replayEvent(key, array, event.wrap(array, 0, key, time, fields), logTime);
+    private void addEvent(byte[] array, WindowOperation key, long offset, long time, FieldValues fields) {
+        primary.replayEvent(
+                key,
+                array,
+                event.wrap(array, 0, key, time, fields, windows.getRules().wasActiveAt(offset)),
+                logTime);
     }
 
     private void passRangesBefore(long offset) {
@@ -199,7 +208,7 @@ public final class EventReplay implements RecordScan {
     private void addQueuedEvents() {
         for (int index = 0; index < records.size(); index++) {
             EventRecord record = records.get(index);
-            addEvent(recordKeys.get(index), keys[index], record.time(), record.loadFields(values));
+            addEvent(recordKeys.get(index), keys[index], record.offset(), record.time(), record.loadFields(values));
         }
         recordKeys.clear();
         records.clear();

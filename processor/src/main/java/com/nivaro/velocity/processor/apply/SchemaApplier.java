@@ -97,7 +97,7 @@ public final class SchemaApplier {
                     (coverage, count) -> count + (coverage.includesEvent(recordKey, event.offset()) ? 0 : 1));
             aggregator.backfillEvent(
                     recordKey,
-                    event.time(),
+                    event,
                     event.loadFields(values),
                     coverage -> continuesHere.test(coverage)
                             && !coverage.includesEvent(recordKey, event.offset())

@@ -64,6 +64,7 @@ record MemoryEstimate(long eventCount, long timeSpanMillis, long keyCount, long 
         };
         boolean isWide = column.isText()
                 || column.function() == AggregateFunction.SUM
+                || column.function() == AggregateFunction.FIRST
                 || column.function() == AggregateFunction.COUNT_DISTINCT;
         return Math.round(keys * BYTES_PER_KEY + (Math.min(events, keys * entriesPerKey) - keys) * (isWide ? 24 : 16));
     }

@@ -34,7 +34,12 @@ public record EventFilter(
 
     /** An expression error, such as reading an absent field, counts as false. */
     public boolean matches(Evaluator event) {
-        event.setUsesStandardComparisons(usesStandardComparisons);
+        return matches(event, false);
+    }
+
+    /** Every filter uses the standard comparisons if the event {@code wasStoredUnderRules} of the second feature level. */
+    public boolean matches(Evaluator event, boolean wasStoredUnderRules) {
+        event.setUsesStandardComparisons(usesStandardComparisons || wasStoredUnderRules);
         return event.evaluateExpression(condition, isLegacy) != 0 && !event.hasFailed();
     }
 

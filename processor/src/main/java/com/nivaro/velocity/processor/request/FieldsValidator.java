@@ -18,10 +18,16 @@ final class FieldsValidator {
 
     private final String noun;
     private final FieldDefinition[] fields;
+
+    /** By id, the fields of the pending version, or else those that serve. */
+    private final List<FieldDefinition> declaredFields;
+
     private final boolean[] keyFlags;
     private final int primaryKeyId;
 
-    private FieldsValidator(String noun, List<FieldDefinition> fields, List<KeyDefinition> keys) {
+    private FieldsValidator(
+            String noun, List<FieldDefinition> fields, List<FieldDefinition> declaredFields, List<KeyDefinition> keys) {
+        this.declaredFields = declaredFields;
         this.noun = noun;
         this.fields = fields.toArray(FieldDefinition[]::new);
         keyFlags = new boolean[fields.size()];
@@ -31,12 +37,12 @@ final class FieldsValidator {
         primaryKeyId = keys.isEmpty() ? NO_FIELD : keys.getFirst().field().id();
     }
 
-    static FieldsValidator forEvents(StreamDefinition stream) {
-        return new FieldsValidator("field", stream.fields(), stream.keys());
+    static FieldsValidator forEvents(StreamDefinition stream, StreamDefinition declared) {
+        return new FieldsValidator("field", stream.fields(), declared.fields(), stream.keys());
     }
 
-    static FieldsValidator forParameters(DecisionDefinition decision) {
-        return new FieldsValidator("parameter", decision.parameters(), List.of());
+    static FieldsValidator forParameters(DecisionDefinition decision, DecisionDefinition declared) {
+        return new FieldsValidator("parameter", decision.parameters(), declared.parameters(), List.of());
     }
 
     /** Keeps the clear value from a client that does not hash out of the log. Does not advance {@code reader}. */
@@ -95,11 +101,20 @@ final class FieldsValidator {
         } else {
             long value = reader.readSignedVarLong();
             if (!field.isInRange(value)) {
-                throw createError(
-                        field,
-                        value < field.min() ? "must be at least " + field.min() : "must be at most " + field.max());
+                throw createRangeError(field, value);
             }
         }
+    }
+
+    /** This replica may have missed the switch, so a value that the pending version allows is not refused for good. */
+    private VelocityException createRangeError(FieldDefinition field, long value) {
+        String cause = value < field.min() ? "must be at least " + field.min() : "must be at most " + field.max();
+        return field.id() < declaredFields.size()
+                        && declaredFields.get(field.id()).isInRange(value)
+                ? new VelocityException(
+                        ErrorCode.AGGREGATE_INCOMPLETE,
+                        "%s %s %s until the pending schema version serves".formatted(noun, field.name(), cause))
+                : createError(field, cause);
     }
 
     private VelocityException createError(FieldDefinition field, String cause) {

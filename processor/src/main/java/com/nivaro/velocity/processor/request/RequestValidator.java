@@ -17,6 +17,7 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.protocol.frame.RequestFlags;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * Checks untrusted requests against the schema and the partition, and prepares writes. It throws {@link
@@ -41,10 +42,15 @@ public final class RequestValidator {
         this.partitionCount = partitionCount;
         streams = components.getSchema().getStreams();
         availability = new DecisionAvailability(components.windows());
-        eventValidators = streams.stream().map(FieldsValidator::forEvents).toList();
+        List<StreamDefinition> declared = components.getSchema().getDeclaredStreams();
+        eventValidators = streams.stream()
+                .map(stream -> FieldsValidator.forEvents(stream, declared.get(stream.id())))
+                .toList();
         parameterValidators = streams.stream()
-                .map(stream -> stream.decisions().stream()
-                        .map(FieldsValidator::forParameters)
+                .map(stream -> IntStream.range(0, stream.decisions().size())
+                        .mapToObj(id -> FieldsValidator.forParameters(
+                                stream.decisions().get(id),
+                                declared.get(stream.id()).decisions().get(id)))
                         .toList())
                 .toList();
     }

@@ -68,11 +68,14 @@ public abstract class AggregateTable implements AutoCloseable {
         }
     }
 
+    /** Sets whether the next added events were applied before all those that are added without this flag. */
+    public void setBackfilled(boolean isBackfilled) {}
+
     /** Consumes the entries of one {@link SnapshotCursor#writeSlice}. */
     public final void restoreEntries(WindowKey key, ByteReader snapshot, long logTime) {
         long cutoff = getCutoff(logTime);
         while (snapshot.hasRemaining()) {
-            entry[0] = snapshot.readVarLong();
+            entry[0] = readTime(snapshot);
             if (entry[0] < 0 || entry[0] > Descriptor.MAX_TIME) {
                 throw new MalformedDataException("snapshot entry has time=%s".formatted(entry[0]));
             }
@@ -145,6 +148,16 @@ public abstract class AggregateTable implements AutoCloseable {
 
     /** Frees what an entry that is being removed refers to. */
     void releaseEntry(long address) {}
+
+    /** Returns the time of an entry as a snapshot stores it. */
+    long encodeTime(long address) {
+        return getWord(address, 0);
+    }
+
+    /** Reads the {@code var} of {@link #encodeTime}. */
+    long readTime(ByteReader snapshot) {
+        return snapshot.readVarLong();
+    }
 
     /** Writes the part of an entry that follows its time. */
     void writeValue(long address, ByteWriter snapshot) {

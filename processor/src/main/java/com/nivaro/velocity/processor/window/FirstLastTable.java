@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.window;
 import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
 import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
+import com.nivaro.velocity.processor.window.tree.Descriptor;
 import com.nivaro.velocity.processor.window.tree.SlabAllocator;
 import com.nivaro.velocity.processor.window.tree.SortedEntries;
 import com.nivaro.velocity.processor.window.tree.Words;
@@ -16,10 +17,15 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
  * last} keeps one entry, and {@code first} one per bucket.
  *
  * <p>An entry is (event time, value, 0) for a number or a text of up to 8 bytes, and otherwise (event time, handle of
- * the text's block, its length).
+ * the text's block, 2 × its length). Bit 0 of the third long marks a {@linkplain #setBackfilled backfilled} event, which
+ * precedes the other events of its time.
  */
 public final class FirstLastTable extends AggregateTable {
+    /** In a snapshot, this bit of the time marks a backfilled event. */
+    private static final long BACKFILLED_TIME_BIT = Descriptor.MAX_TIME + 1;
+
     private final boolean isLast;
+    private final boolean acceptsBackfill;
     private final boolean isText;
     private final ByteWriter resultText = new ByteWriter();
     private final ByteReader textReader = new ByteReader();
@@ -27,8 +33,13 @@ public final class FirstLastTable extends AggregateTable {
     /** The text of {@link #entry}. It gets its block only when the entry is stored. */
     private final ByteReader addedText = new ByteReader();
 
-    public FirstLastTable(TimeWindow window, boolean isLast, boolean isText) {
-        super(window, new SortedEntries.Layout(isText ? 3 : 2, 1, false));
+    private boolean isEventBackfilled;
+    private boolean isSnapshotEntryBackfilled;
+
+    /** {@link #setBackfilled} has an effect only if {@code acceptsBackfill}. */
+    public FirstLastTable(TimeWindow window, boolean isLast, boolean isText, boolean acceptsBackfill) {
+        super(window, new SortedEntries.Layout(isText || acceptsBackfill ? 3 : 2, 1, false));
+        this.acceptsBackfill = acceptsBackfill;
         this.isLast = isLast;
         this.isText = isText;
     }
@@ -36,6 +47,23 @@ public final class FirstLastTable extends AggregateTable {
     /** Returns the {@code text} of the last {@link #loadResult} that found a value. */
     public ByteWriter getResultText() {
         return resultText;
+    }
+
+    @Override
+    public void setBackfilled(boolean isBackfilled) {
+        isEventBackfilled = isBackfilled && acceptsBackfill;
+    }
+
+    @Override
+    long encodeTime(long address) {
+        return getWord(address, 0) | (isBackfilled(address) ? BACKFILLED_TIME_BIT : 0);
+    }
+
+    @Override
+    long readTime(ByteReader snapshot) {
+        long encoded = snapshot.readVarLong();
+        isSnapshotEntryBackfilled = acceptsBackfill && (encoded & BACKFILLED_TIME_BIT) != 0;
+        return isSnapshotEntryBackfilled ? encoded & ~BACKFILLED_TIME_BIT : encoded;
     }
 
     @Override
@@ -51,10 +79,13 @@ public final class FirstLastTable extends AggregateTable {
     @Override
     void mergeEntry(WindowKey key, long cutoff, boolean isSnapshot) {
         long time = entry[0];
+        boolean isBackfilled = isSnapshot ? isSnapshotEntryBackfilled : isEventBackfilled;
         long stored = isLast ? findLastEntry() : findEntryInBucket(window.getBucketStart(time));
         if (stored != NONE) {
             long storedTime = getWord(stored, 0);
-            boolean replaces = time == storedTime ? isLast || isSnapshot : isLast == (time > storedTime);
+            boolean followsStored = !isBackfilled || isBackfilled(stored);
+            boolean replaces =
+                    time == storedTime ? isLast == followsStored || isSnapshot : isLast == (time > storedTime);
             if (!replaces) {
                 return;
             }
@@ -63,6 +94,7 @@ public final class FirstLastTable extends AggregateTable {
         if (isText) {
             storeText(addedText.getArray(), addedText.getOffset(), addedText.getRemaining());
         }
+        entry[2] |= isBackfilled ? 1 : 0;
         entries.putEntry(entry);
     }
 
@@ -79,17 +111,17 @@ public final class FirstLastTable extends AggregateTable {
 
     @Override
     void releaseEntry(long address) {
-        if (isText && getWord(address, 2) != 0) {
-            blocks.freeBlock(getWord(address, 1), (int) getWord(address, 2));
+        if (isText && getBlockLength(address) != 0) {
+            blocks.freeBlock(getWord(address, 1), getBlockLength(address));
         }
     }
 
     @Override
     void writeValue(long address, ByteWriter writer) {
         if (!isText) {
-            super.writeValue(address, writer);
-        } else if (getWord(address, 2) != 0) {
-            Words.writeBlock(getWord(address, 1), (int) getWord(address, 2), writer);
+            writer.writeSignedVarLong(getWord(address, 1));
+        } else if (getBlockLength(address) != 0) {
+            Words.writeBlock(getWord(address, 1), getBlockLength(address), writer);
         } else {
             int start = writer.getSize();
             PackedText.skip(
@@ -101,7 +133,7 @@ public final class FirstLastTable extends AggregateTable {
     @Override
     void readValue(ByteReader snapshot) {
         if (!isText) {
-            super.readValue(snapshot);
+            loadNumber(snapshot.readSignedVarLong(), 0);
             return;
         }
         int offset = snapshot.getOffset();
@@ -113,6 +145,14 @@ public final class FirstLastTable extends AggregateTable {
         loadText(snapshot.getArray(), offset, length);
     }
 
+    private boolean isBackfilled(long address) {
+        return acceptsBackfill && (getWord(address, 2) & 1) != 0;
+    }
+
+    private static int getBlockLength(long address) {
+        return (int) (getWord(address, 2) >> 1);
+    }
+
     private long findEntryInBucket(long bucketStart) {
         long next = findFirstEntry(bucketStart);
         return next != NONE && window.getBucketStart(getWord(next, 0)) == bucketStart ? next : NONE;
@@ -121,6 +161,6 @@ public final class FirstLastTable extends AggregateTable {
     private void storeText(byte[] array, int offset, int length) {
         boolean fitsEntry = length <= Long.BYTES;
         entry[1] = fitsEntry ? Words.readWord(array, offset, length) : Words.createBlock(array, offset, length, blocks);
-        entry[2] = fitsEntry ? 0 : length;
+        entry[2] = fitsEntry ? 0 : 2L * length;
     }
 }

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.processor.window;
 
 import static com.nivaro.velocity.processor.window.tree.SortedEntries.NONE;
-import static com.nivaro.velocity.processor.window.tree.SortedEntries.getWord;
 
 import com.nivaro.velocity.processor.window.tree.Prefetcher;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
@@ -67,7 +66,7 @@ public final class SnapshotCursor {
         int endSize = writer.getSize() + MAX_SLICE_BYTES;
         long entry = table.entries.findCeiling(nextEntry);
         for (; entry != NONE && writer.getSize() < endSize; entry = table.entries.findNext(entry)) {
-            table.writeValue(entry, writer.writeVarLong(getWord(entry, 0)));
+            table.writeValue(entry, writer.writeVarLong(table.encodeTime(entry)));
         }
         if (entry != NONE) {
             isKeyIncomplete = true;

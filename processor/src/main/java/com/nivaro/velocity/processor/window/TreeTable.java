@@ -15,11 +15,13 @@ import java.util.function.LongConsumer;
 
 /**
  * Maps keys to trees of {@link SortedEntries}. One key is open at a time. A record holds a {@link Descriptor} and the
- * root's handle. If the only entry is (newest time, x, 0), as for most keys, it holds x and the key needs no block.
+ * root's handle. If the only entry is (newest time, x, 0 or 1), as for most keys, it holds x and the key needs no block.
  */
 final class TreeTable {
     private static final int VALUE_OFFSET = Long.BYTES;
     private static final int KIND_TREE = 0;
+
+    /** The third long of the entry is added to this. */
     private static final int KIND_INLINE = 1;
 
     private final int entryLongs;
@@ -65,6 +67,7 @@ final class TreeTable {
         if (isInline(openContent)) {
             inlineEntry[0] = getNewestTime(openContent);
             inlineEntry[1] = value;
+            inlineEntry[2] = (long) Descriptor.getKind(getLong(openContent)) - KIND_INLINE;
             entries.selectNewTree(inlineEntry);
         } else {
             entries.selectTree(value);
@@ -97,8 +100,9 @@ final class TreeTable {
         int kind = KIND_TREE;
         if (entries.hasOneEntry()) {
             long entry = entries.getOnlyEntry();
-            if (getWord(entry, 0) == newestTime && (entryLongs == 2 || getWord(entry, 2) == 0)) {
-                kind = KIND_INLINE;
+            long thirdWord = entryLongs == 2 ? 0 : getWord(entry, 2);
+            if (getWord(entry, 0) == newestTime && (thirdWord == 0 || thirdWord == 1)) {
+                kind = KIND_INLINE + (int) thirdWord;
                 value = getWord(entry, 1);
                 entries.freeTree(entries.getRoot());
             }
@@ -157,6 +161,6 @@ final class TreeTable {
     }
 
     private static boolean isInline(long content) {
-        return Descriptor.getKind(getLong(content)) == KIND_INLINE;
+        return Descriptor.getKind(getLong(content)) != KIND_TREE;
     }
 }

@@ -133,7 +133,7 @@ class AggregateTablePropertyTest {
         return switch (function) {
             case SUM, COUNT -> new SumTable(window, function == Function.COUNT);
             case MIN, MAX -> new ExtremumTable(window, function == Function.MAX);
-            case FIRST, LAST -> new FirstLastTable(window, function == Function.LAST, true);
+            case FIRST, LAST -> new FirstLastTable(window, function == Function.LAST, true, false);
             case DISTINCT -> new DistinctTable(window, CAP);
         };
     }
