@@ -63,7 +63,7 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         }
         this.progress = progress;
         retries = new RetryPolicy(log::writeLine);
-        converter = new RecordConverter(mapping, destination, pipeline, offsets, retries, log);
+        converter = new RecordConverter(mapping, destination, pipeline, offsets, progress, retries, log);
         positions = new ConsumerPositions(consumer, admin, progress, converter, log);
         committer = new OffsetCommitter(
                 consumer, destination, admin, positions, progress, this::getCompletedOffsets, retries, log);

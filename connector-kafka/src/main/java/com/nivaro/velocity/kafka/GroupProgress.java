@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.Lineage;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -113,6 +114,30 @@ final class GroupProgress {
         uncheckedPartitions.clear();
         unmarkedOffsets.clear();
         return rewindOffsets;
+    }
+
+    /**
+     * Stores the columns with which the records of {@code batchPartitions} are about to be converted. Only those
+     * partitions are checked, because another one may have been assigned after the batch's schema was confirmed.
+     *
+     * @throws IllegalStateException if the conversion would drop a field that the group has stored before
+     */
+    void recordColumns(String streamName, List<String> columnNames, Set<TopicPartition> batchPartitions) {
+        ColumnDigest current = ColumnDigest.fromColumns(streamName, columnNames);
+        pointsByPartition.forEach((partition, points) -> {
+            ColumnDigest stored = points.findColumns();
+            if (stored == null
+                    || trustsOffsets
+                    || stored.equals(current)
+                    || !stored.hasColumnsMissingFrom(streamName, columnNames)) {
+                points.setColumns(current);
+            } else if (batchPartitions.contains(partition)) {
+                throw new IllegalStateException(
+                        ("the group has read %s with %s columns of stream %s, which differ from the cluster's, %s, because a restore has lost schema versions;"
+                                        + " add the lost fields with `velocity schema apply`, and start the connector again. If none is missing, or to drop them, run it once with --trust-offsets")
+                                .formatted(partition, stored.columnCount(), streamName, columnNames));
+            }
+        });
     }
 
     /** Returns the offset of every checked partition that has one, so that a commit also repairs an earlier failed one. */

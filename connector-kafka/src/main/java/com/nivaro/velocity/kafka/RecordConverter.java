@@ -25,6 +25,7 @@ final class RecordConverter {
     private final Destination destination;
     private final AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline;
     private final OffsetTracker offsets;
+    private final GroupProgress progress;
     private final RetryPolicy retries;
     private final ConnectorLog log;
     private final ArrayDeque<Batch> batches = new ArrayDeque<>();
@@ -43,12 +44,14 @@ final class RecordConverter {
             Destination destination,
             AppendPipeline<ConsumerRecord<byte[], byte[]>> pipeline,
             OffsetTracker offsets,
+            GroupProgress progress,
             RetryPolicy retries,
             ConnectorLog log) {
         this.mapping = mapping;
         this.destination = destination;
         this.pipeline = pipeline;
         this.offsets = offsets;
+        this.progress = progress;
         this.retries = retries;
         this.log = log;
     }
@@ -104,8 +107,13 @@ final class RecordConverter {
                 }
                 return;
             }
-            Batch batch = batches.remove();
+            Batch batch = batches.getFirst();
             followSchema(batch.schema().resultNow());
+            progress.recordColumns(
+                    mapping.getStreamName(),
+                    mapping.getColumnNames(),
+                    batch.records().getNextOffsets().keySet());
+            batches.remove();
             for (ConsumerRecord<byte[], byte[]> record : batch.records().getRecords()) {
                 pipeline.addInput(record, DeadLetterWriter.getByteCount(record), () -> mapping.createEvent(record));
             }

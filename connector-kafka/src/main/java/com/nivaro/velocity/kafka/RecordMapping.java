@@ -62,6 +62,10 @@ public final class RecordMapping {
         return format.getStreamName();
     }
 
+    List<String> getColumnNames() {
+        return format.getColumnNames();
+    }
+
     boolean canReadTime() {
         return !timeSource.path().equals(NO_SOURCE);
     }

@@ -11,6 +11,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The offsets of one Kafka partition at which the connector can resume, stored in the metadata of its committed offset.
@@ -26,7 +27,8 @@ final class ResumePoints {
 
     /** Release 0.2.0 wrote {@code velocity1}, without a topic id. */
     private static final Pattern METADATA = Pattern.compile("(?:velocity1|" + FORMAT
-            + " (?<topicId>[\\w-]+)(?:/(?<partitionCount>[0-9]{1,9}))?)(?<points>(?: [0-9]{1,18}:[\\w-]+)++)");
+            + " (?<topicId>[\\w-]+)(?:/(?<partitionCount>[0-9]{1,9}))?(?:/(?<columns>" + ColumnDigest.PATTERN
+            + "))?)(?<points>(?: [0-9]{1,18}:[\\w-]+)++)");
 
     private static final int MAX_POINT_COUNT = 16;
 
@@ -43,6 +45,8 @@ final class ResumePoints {
 
     /** Of the topic when the group began to read this partition, or 0 if that is unknown. */
     private int partitionCount;
+
+    private @Nullable ColumnDigest columns;
 
     private record Point(long offset, String mark) {}
 
@@ -68,6 +72,8 @@ final class ResumePoints {
             result.points.add(new Point(Long.parseLong(parts[0]), parts[1]));
         }
         result.partitionCount = Integer.parseInt(Objects.requireNonNullElse(metadata.group("partitionCount"), "0"));
+        String columnsText = metadata.group("columns");
+        result.columns = columnsText == null ? null : ColumnDigest.parse(columnsText);
         result.leaderEpoch = committed.leaderEpoch();
         return result.getOffset() == committed.offset() ? result : new ResumePoints(defaultTopicId);
     }
@@ -83,6 +89,16 @@ final class ResumePoints {
     /** Returns whether the group read this topic before it had {@code partition}. */
     boolean precedesPartition(String currentTopicId, int partition) {
         return topicId.equals(currentTopicId) && partitionCount > 0 && partition >= partitionCount;
+    }
+
+    /** Returns the columns of the newest schema that the group has used, or null if it has converted no record. */
+    @Nullable
+    ColumnDigest findColumns() {
+        return columns;
+    }
+
+    void setColumns(ColumnDigest newColumns) {
+        columns = newColumns;
     }
 
     boolean isEmpty() {
@@ -136,8 +152,10 @@ final class ResumePoints {
     }
 
     private String formatMetadata() {
+        String header =
+                FORMAT + " " + topicId + "/" + partitionCount + (columns == null ? "" : "/" + columns.formatText());
         return points.stream()
                 .map(point -> " " + point.offset() + ":" + point.mark())
-                .collect(Collectors.joining("", FORMAT + " " + topicId + "/" + partitionCount, ""));
+                .collect(Collectors.joining("", header, ""));
     }
 }

@@ -14,6 +14,7 @@ import com.nivaro.velocity.ingest.AppendPipeline;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
+import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.MockConsumer;
@@ -88,43 +90,47 @@ final class ConsumerLoopTest {
     private CompletableFuture<SchemaDescriptor> schema =
             CompletableFuture.completedFuture(RecordMappingTest.createSchema(1));
     private final List<String> logLines = new ArrayList<>();
-    private final ConsumerLoop loop = new ConsumerLoop(
-            consumer,
-            new TopicAdmin() {
-                @Override
-                public CompletableFuture<Map<String, String>> readTopicIds(Collection<TopicPartition> partitions) {
-                    return CompletableFuture.completedFuture(Map.of(PARTITION.topic(), topicId));
-                }
-
-                @Override
-                public CompletableFuture<Map<TopicPartition, Long>> readHighWatermarks(
-                        Collection<TopicPartition> partitions) {
-                    return CompletableFuture.completedFuture(Map.of(PARTITION, highWatermark));
-                }
-            },
-            new DeadLetterWriter(producer, "dead"),
-            new RecordMapping(FORMAT, Map.of("time", "none")),
-            new Destination() {
-                @Override
-                public CompletableFuture<AppendResult> appendEvent(Event event) {
-                    appends.add(new CompletableFuture<>());
-                    return appends.getLast();
-                }
-
-                @Override
-                public CompletableFuture<SchemaDescriptor> refreshSchema() {
-                    return schema;
-                }
-
-                @Override
-                public CompletableFuture<Lineage> markHistory() {
-                    return CompletableFuture.completedFuture(history.markHistory());
-                }
-            },
-            new GroupProgress(false),
-            Duration.ZERO,
-            logLines::add);
+    private ConsumerLoop loop = createLoop(false);
     private long nextOffset;
+
+    private ConsumerLoop createLoop(boolean trustsOffsets) {
+        return new ConsumerLoop(
+                consumer,
+                new TopicAdmin() {
+                    @Override
+                    public CompletableFuture<Map<String, String>> readTopicIds(Collection<TopicPartition> partitions) {
+                        return CompletableFuture.completedFuture(Map.of(PARTITION.topic(), topicId));
+                    }
+
+                    @Override
+                    public CompletableFuture<Map<TopicPartition, Long>> readHighWatermarks(
+                            Collection<TopicPartition> partitions) {
+                        return CompletableFuture.completedFuture(Map.of(PARTITION, highWatermark));
+                    }
+                },
+                new DeadLetterWriter(producer, "dead"),
+                new RecordMapping(FORMAT, Map.of("time", "none")),
+                new Destination() {
+                    @Override
+                    public CompletableFuture<AppendResult> appendEvent(Event event) {
+                        appends.add(new CompletableFuture<>());
+                        return appends.getLast();
+                    }
+
+                    @Override
+                    public CompletableFuture<SchemaDescriptor> refreshSchema() {
+                        return schema;
+                    }
+
+                    @Override
+                    public CompletableFuture<Lineage> markHistory() {
+                        return CompletableFuture.completedFuture(history.markHistory());
+                    }
+                },
+                new GroupProgress(trustsOffsets),
+                Duration.ZERO,
+                logLines::add);
+    }
 
     @BeforeEach
     void assignPartition() {
@@ -401,6 +407,52 @@ final class ConsumerLoopTest {
         assertThat(consumer.position(PARTITION)).isOne();
         assertThat(committedOffsets).containsEntry(PARTITION, 1L);
         assertThat(logLines.getLast()).contains("restored", "{charges-0=1}");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "tip", "tip tax"})
+    void appendsNothingWhileARestoredSchemaLacksAFieldThatTheGroupHasStored(String addedFieldNames) {
+        loseRecordWithAddedField();
+        // The first run commits the earlier offset, which must not make the second accept the schema.
+        for (int run = 0; run < 2; run++) {
+            restartConnector(false, addedFieldNames);
+            assertThatThrownBy(() -> pollRecord(VALID)).hasMessageContaining("schema apply");
+        }
+        assertThat(appends).hasSize(1);
+        assertThat(committedOffsets).containsEntry(PARTITION, 0L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, fee", "false, fee tip", "true, tip"})
+    void continuesOnceThatFieldIsAddedAgainOrGivenUp(boolean trustsOffsets, String addedFieldNames) {
+        loseRecordWithAddedField();
+        restartConnector(trustsOffsets, addedFieldNames);
+        commitRecord();
+        restartConnector(false, addedFieldNames);
+        commitRecord();
+        assertThat(committedOffsets).containsEntry(PARTITION, 2L);
+    }
+
+    private void loseRecordWithAddedField() {
+        long backupOffset = history.getOffset();
+        restartConnector(false, "fee");
+        commitRecord();
+        history.forkHistory(backupOffset);
+    }
+
+    private void restartConnector(boolean trustsOffsets, String addedFieldNames) {
+        loop.prepareClose();
+        consumer.rebalance(List.of());
+        schema = CompletableFuture.completedFuture(RecordMappingTest.createSchema(
+                2,
+                Stream.of(addedFieldNames.split(" "))
+                        .filter(name -> !name.isEmpty())
+                        .map(name -> new SchemaDescriptor.Field(name, FieldType.INT, false, false))
+                        .toArray(SchemaDescriptor.Field[]::new)));
+        loop = createLoop(trustsOffsets);
+        assignPartition();
+        loop.pollRecords();
+        nextOffset = consumer.position(PARTITION);
     }
 
     @Test

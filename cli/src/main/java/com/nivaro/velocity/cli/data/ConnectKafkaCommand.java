@@ -87,7 +87,8 @@ final class ConnectKafkaCommand implements Callable<Integer> {
 
     @Option(
             names = "--trust-offsets",
-            description = "After a restore or data loss, resume at offsets that were reset, or committed by 0.1.0.")
+            description =
+                    "After a restore or data loss, resume at offsets that were reset, committed by 0.1.0, or read with fields that the schema has lost.")
     private boolean trustsOffsets;
 
     @Option(names = "--timeout", paramLabel = "DURATION", description = "Of one attempt of an append (default: 10s).")

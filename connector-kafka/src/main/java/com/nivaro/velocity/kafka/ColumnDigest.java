@@ -1,0 +1,41 @@
+package com.nivaro.velocity.kafka;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.zip.CRC32C;
+
+/** Identifies, in a fixed size, the columns with which a consumer group has converted records. */
+record ColumnDigest(long streamChecksum, int columnCount, long namesChecksum) {
+    static final String PATTERN = "[0-9a-f]{1,8}\\.[0-9]{1,9}\\.[0-9a-f]{1,8}";
+
+    static ColumnDigest fromColumns(String streamName, List<String> columnNames) {
+        return new ColumnDigest(
+                computeChecksum(streamName),
+                columnNames.size(),
+                computeChecksum(columnNames.stream().sorted().collect(Collectors.joining(","))));
+    }
+
+    /** {@code text} matches {@link #PATTERN}. */
+    static ColumnDigest parse(String text) {
+        String[] parts = text.split("\\.", -1);
+        return new ColumnDigest(Long.parseLong(parts[0], 16), Integer.parseInt(parts[1]), Long.parseLong(parts[2], 16));
+    }
+
+    String formatText() {
+        return Long.toHexString(streamChecksum) + "." + columnCount + "." + Long.toHexString(namesChecksum);
+    }
+
+    /** A later schema only appends columns, so this is true only if schema versions of the same stream were lost. */
+    boolean hasColumnsMissingFrom(String streamName, List<String> columnNames) {
+        ColumnDigest prefix =
+                fromColumns(streamName, columnNames.subList(0, Math.min(columnCount, columnNames.size())));
+        return prefix.streamChecksum == streamChecksum && !prefix.equals(this);
+    }
+
+    private static long computeChecksum(String text) {
+        CRC32C checksum = new CRC32C();
+        checksum.update(text.getBytes(StandardCharsets.UTF_8));
+        return checksum.getValue();
+    }
+}
