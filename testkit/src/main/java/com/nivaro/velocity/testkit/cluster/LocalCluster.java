@@ -170,6 +170,11 @@ public final class LocalCluster {
         Directories.deleteTree(Path.of("/dev/shm", name));
     }
 
+    /** Sets a key of the node's configuration file, from its next start on. */
+    public void setNodeSetting(int nodeId, String key, String value) {
+        files.runLocked(() -> files.editNodeConfig(getNode(nodeId), config -> config.put(key, value)));
+    }
+
     /** Sets the offset of the node's wall clock, from its next start on. */
     public void setClockOffset(int nodeId, Duration offset) {
         new ClockControl(getNode(nodeId).getConfigFile()).setErrors(new ClockError(offset, 1), ClockError.NONE);

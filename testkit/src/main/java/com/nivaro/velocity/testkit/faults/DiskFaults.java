@@ -11,16 +11,21 @@ import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 
 /** Replaces one node's data directory, or damages its checkpoints. */
 final class DiskFaults {
+    static final String SCRUB_INTERVAL_KEY = "scrub_interval";
+    static final String SCRUB_INTERVAL = "10s";
+
     private static final Pattern FILE_READ_AT_START =
             Pattern.compile("partition-\\d+/(manifest|store-\\d+/window-\\d+)");
     private static final long BLOCK_BITS = 4096 * Byte.SIZE;
     private static final int MAX_DAMAGED_BLOCK_COUNT = 20_000;
     private static final long MIN_SCRUB_BYTES_PER_SECOND = 4L << 20;
+    private static final Duration DAMAGED_SERVICE_TIME = Duration.ofSeconds(5);
 
     private DiskFaults() {}
 
@@ -91,7 +96,10 @@ final class DiskFaults {
         return Injection.createHit(name + ", 1 bit");
     }
 
-    /** Waits until the node has replaced the damaged file. If no request reads the damage, the scrub must find it. */
+    /**
+     * Lets the node serve as an owner without a scrub, so that lookups read the damage. If none does, the scrub must find it
+     * after a restart. Either way the node must replace the file.
+     */
     private static String damageRecordFile(FaultTarget target, Path file, FileChannel channel) throws IOException {
         NodeSupervisor supervisor = target.supervisor();
         long blockCount = Math.clamp(channel.size() * Byte.SIZE / BLOCK_BITS, 1, MAX_DAMAGED_BLOCK_COUNT);
@@ -104,15 +112,35 @@ final class DiskFaults {
         }
         // The open channel keeps the inode from being reused by a new file of the same name.
         Optional<Object> damagedFileKey = findFileKey(file);
-        supervisor.startNode(target.getNodeId());
+        BooleanSupplier isReplaced = () -> !findFileKey(file).equals(damagedFileKey);
+        boolean needsScrub = !serveWithoutScrub(target, isReplaced);
+        if (needsScrub) {
+            supervisor.stopNode(target.getNodeId());
+            supervisor.startNode(target.getNodeId());
+        }
         Duration timeout = target.probe()
                 .getRecoveryTimeout()
                 .plusSeconds(2 * Directories.getTreeBytes(target.getDataDirectory()) / MIN_SCRUB_BYTES_PER_SECOND);
-        if (!supervisor.superviseUntil(timeout, () -> !findFileKey(file).equals(damagedFileKey))) {
+        if (!supervisor.superviseUntil(timeout, isReplaced)) {
             throw new IllegalStateException(
                     "the damaged file %s has not been replaced after %s s".formatted(file, timeout.toSeconds()));
         }
-        return "%s bits, file replaced".formatted(bitIndexes.length);
+        return "%s bits, file replaced %s the scrub".formatted(bitIndexes.length, needsScrub ? "with" : "without");
+    }
+
+    /** Starts the node, and returns whether it has replaced the file. Its next start has the scrub again. */
+    private static boolean serveWithoutScrub(FaultTarget target, BooleanSupplier isReplaced) {
+        target.getCluster().setNodeSetting(target.getNodeId(), SCRUB_INTERVAL_KEY, "0ms");
+        try {
+            target.supervisor().startNode(target.getNodeId());
+            target.probe().waitUntilRecovered();
+            if (!isReplaced.getAsBoolean()) {
+                target.probe().waitForOwnership(target.getNodeId());
+            }
+            return target.supervisor().superviseUntil(DAMAGED_SERVICE_TIME, isReplaced);
+        } finally {
+            target.getCluster().setNodeSetting(target.getNodeId(), SCRUB_INTERVAL_KEY, SCRUB_INTERVAL);
+        }
     }
 
     private static Optional<Object> findFileKey(Path file) {

@@ -84,7 +84,8 @@ public final class FaultSuite {
      */
     public static Map<String, String> createNodeSettings(Workload workload) {
         long walBytes = Math.max(MIN_WAL_BYTES, Math.round(workload.rate()) * WAL_BYTES_PER_RATE);
-        return Map.of("wal_size_limit", (walBytes >> 20) + "MiB", "scrub_interval", "10s");
+        return Map.of(
+                "wal_size_limit", (walBytes >> 20) + "MiB", DiskFaults.SCRUB_INTERVAL_KEY, DiskFaults.SCRUB_INTERVAL);
     }
 
     /**
@@ -230,7 +231,7 @@ public final class FaultSuite {
                     injection.isMissed(),
                     0,
                     0,
-                    new LoadInterval(0, 0, 0),
+                    new LoadInterval(0, 0, 0, 0, 0),
                     List.of());
         } catch (IllegalStateException | VelocityException failure) {
             throw createFailure(kind, target, startSecond, "in progress", failure);
@@ -298,13 +299,14 @@ public final class FaultSuite {
     }
 
     private void checkEffect(FaultKind kind, LoadInterval effect, LoadRun run) {
-        ServiceLimits.checkGap(
-                kind, effect, supervisor.getCluster().getState().plan().cpusPerNode() > 0);
+        boolean areNodesPinned = supervisor.getCluster().getState().plan().cpusPerNode() > 0;
+        ServiceLimits.checkGap(kind, effect, areNodesPinned);
         Supplier<LoadInterval> nextInterval = () -> {
             supervisor.superviseFor(SETTLING_TIME);
             return run.finishInterval();
         };
         ServiceLimits.waitUntilErrorsEnd(effect, nextInterval, probe.getRecoveryTimeout());
+        ServiceLimits.waitUntilLatencyRecovers(effect, nextInterval, probe.getRecoveryTimeout(), areNodesPinned);
     }
 
     private static IllegalStateException createFailure(

@@ -1,7 +1,9 @@
 package com.nivaro.velocity.testkit.faults;
 
 import com.nivaro.velocity.testkit.report.LoadInterval;
+import com.nivaro.velocity.testkit.report.ZoneMetrics;
 import java.time.Duration;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Limits the effect of a fault on the traffic. Each check throws {@link IllegalStateException} on a violation. */
@@ -30,11 +32,29 @@ final class ServiceLimits {
      * @param nextInterval blocks for one further interval of traffic, and returns it
      */
     static void waitUntilErrorsEnd(LoadInterval effect, Supplier<LoadInterval> nextInterval, Duration timeout) {
+        waitWhile(interval -> interval.errorCount() > 0, "requests still fail", effect, nextInterval, timeout);
+    }
+
+    /** Waits for an interval in which at most 1% of the requests are late, or stalled if the nodes share their CPUs. */
+    static void waitUntilLatencyRecovers(
+            LoadInterval effect, Supplier<LoadInterval> nextInterval, Duration timeout, boolean areNodesPinned) {
+        Predicate<LoadInterval> isDegraded =
+                interval -> (areNodesPinned ? interval.lateCount() : interval.stalledCount())
+                        > ZoneMetrics.MAX_INTERVAL_LATE_SHARE * (double) interval.requestCount();
+        waitWhile(isDegraded, "requests are still late", effect, nextInterval, timeout);
+    }
+
+    private static void waitWhile(
+            Predicate<LoadInterval> isDegraded,
+            String symptom,
+            LoadInterval effect,
+            Supplier<LoadInterval> nextInterval,
+            Duration timeout) {
         long startNanos = System.nanoTime();
-        for (LoadInterval interval = effect; interval.errorCount() > 0; interval = nextInterval.get()) {
+        for (LoadInterval interval = effect; isDegraded.test(interval); interval = nextInterval.get()) {
             if (System.nanoTime() - startNanos > timeout.toNanos()) {
                 throw new IllegalStateException(
-                        "requests still fail %s s after the recovery: %s".formatted(timeout.toSeconds(), interval));
+                        "%s %s s after the recovery: %s".formatted(symptom, timeout.toSeconds(), interval));
             }
         }
     }

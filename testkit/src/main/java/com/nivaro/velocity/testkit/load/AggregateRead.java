@@ -10,7 +10,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A read of the count and spend of a card or a merchant. */
-final class AggregateRead extends Request<ReadResult> {
+class AggregateRead extends Request<ReadResult> {
     private final boolean isMerchant;
     private final int key;
     private final long maxStalenessMillis;

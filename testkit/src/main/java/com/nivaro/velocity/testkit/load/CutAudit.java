@@ -45,7 +45,8 @@ public final class CutAudit implements AutoCloseable {
     }
 
     /**
-     * Looks every write up, and checks that each partition has kept a prefix that reaches the cut.
+     * Looks every write up, and checks that each partition has kept a prefix that reaches the cut. The lookups of outcomes
+     * must agree with the feed, and the aggregates with the kept events.
      *
      * @return the number of kept events
      * @throws IllegalStateException on a violation
@@ -59,7 +60,6 @@ public final class CutAudit implements AutoCloseable {
                         events.getEventIndex(row),
                         stored ->
                                 prefix.recordEvent(row, stored, context.clock().getNanos())));
-        // A lookup would miss an outcome whose binding another partition has lost.
         Map<Integer, RefundOutcome> outcomeByRow = new ConcurrentHashMap<>();
         if (new FeedReader(context, (outcome, row) -> outcomeByRow.put(row, outcome)).readFeed(sender)) {
             context.history()
@@ -69,18 +69,19 @@ public final class CutAudit implements AutoCloseable {
                             row, outcomeByRow.get(row), context.clock().getNanos()));
         }
         prefix.checkPrefix();
+        sender.sendAll(context.history().getRefunds().streamRows(), OutcomeLookup::new);
+        KeptAggregateRead.checkVerifiedKeys(context, sender);
         requireNoViolation();
         return events.streamRows().filter(events::isAcknowledged).count();
     }
 
     /**
-     * Follows {@link #checkKeptWrites}, and requires that lookups agree with the feed. It then repeats the lost writes, as
-     * the runbook of a restore allows, and runs the final audit of aggregates, refunds, identities and the feed.
+     * Follows {@link #checkKeptWrites}. It repeats the lost writes, as the runbook of a restore allows, and runs the
+     * final audit of aggregates, refunds, identities and the feed.
      *
      * @throws IllegalStateException on a violation
      */
     public void checkStateAfterRepetition() throws InterruptedException {
-        sender.sendAll(context.history().getRefunds().streamRows(), OutcomeLookup::new);
         appendLostUnverifiedCharges();
         new OutcomeResolver(context, sender).resolveRemainingRows();
         new FinalAudit(context, clients, sender).runAudit();

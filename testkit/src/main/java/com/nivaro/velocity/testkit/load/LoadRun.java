@@ -38,6 +38,8 @@ public final class LoadRun implements AutoCloseable {
     private final List<Future<?>> tasks = new ArrayList<>();
     private final List<Thread> senderThreads = new ArrayList<>();
     private long previousLateCount;
+    private long previousStalledCount;
+    private long previousRequestCount;
     private long previousErrorCount;
 
     private LoadRun(Workload workload, LoadOptions options, ClientPool clients) {
@@ -137,16 +139,24 @@ public final class LoadRun implements AutoCloseable {
     public LoadInterval finishInterval() {
         long lateCount = 0;
         long errorCount = 0;
+        long stalledCount = 0;
+        long requestCount = 0;
         for (ZoneMetrics zone : dispatcher.metricsBySender()) {
             errorCount += zone.getErrorCount();
             for (Series series : Series.getRequests()) {
                 lateCount += zone.getRecorder(series).getMeasuredLateCount();
+                stalledCount += zone.getRecorder(series).getMeasuredStalledCount();
+                requestCount += zone.getRecorder(series).getMeasured().getTotalCount();
             }
         }
         LoadInterval interval = new LoadInterval(
                 dispatcher.gaps().finishInterval(context.clock().getNanos()) / 1e6,
                 lateCount - previousLateCount,
-                errorCount - previousErrorCount);
+                errorCount - previousErrorCount,
+                stalledCount - previousStalledCount,
+                requestCount - previousRequestCount);
+        previousStalledCount = stalledCount;
+        previousRequestCount = requestCount;
         previousLateCount = lateCount;
         previousErrorCount = errorCount;
         return interval;

@@ -6,5 +6,8 @@ package com.nivaro.velocity.testkit.report;
  * @param longestGapMs the longest time in which some partition acknowledged no authorization
  * @param lateCount requests of all kinds that ended after their latency limit or failed
  * @param errorCount requests that failed
+ * @param stalledCount requests that ended after {@link SeriesRecorder#STALL_MILLIS} or more
+ * @param requestCount requests that ended
  */
-public record LoadInterval(double longestGapMs, long lateCount, long errorCount) {}
+public record LoadInterval(
+        double longestGapMs, long lateCount, long errorCount, long stalledCount, long requestCount) {}

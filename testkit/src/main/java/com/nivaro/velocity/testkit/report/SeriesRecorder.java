@@ -7,6 +7,9 @@ import org.HdrHistogram.Histogram;
 
 /** One distribution since the start of the run, in microseconds. Thread-safe. */
 public final class SeriesRecorder {
+    /** A latency that nodes on shared CPUs do not reach continuously. */
+    public static final long STALL_MILLIS = 500;
+
     private static final long MAX_MICROS = TimeUnit.HOURS.toMicros(1);
     private static final int SIGNIFICANT_DIGITS = 3;
     private static final int MEASURED = 0;
@@ -55,6 +58,10 @@ public final class SeriesRecorder {
 
     public Histogram getMeasured() {
         return histogramByPhase[MEASURED];
+    }
+
+    public long getMeasuredStalledCount() {
+        return getMeasured().getCountBetweenValues(TimeUnit.MILLISECONDS.toMicros(STALL_MILLIS), MAX_MICROS);
     }
 
     public long getMeasuredLateCount() {
