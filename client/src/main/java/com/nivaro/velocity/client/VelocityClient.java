@@ -327,6 +327,10 @@ public final class VelocityClient implements AutoCloseable {
         return calls.startCall("refresh_schema", timeout, SchemaCalls::refreshSchema);
     }
 
+    public SchemaDescriptor refreshSchema(Duration timeout) {
+        return waitFor(() -> refreshSchemaAsync(timeout));
+    }
+
     /** Returns the newest schema that a node has announced. */
     public SchemaDescriptor getSchema() {
         return waitForCluster(null).getSchema();

@@ -1,11 +1,13 @@
 package com.nivaro.velocity.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -33,6 +35,9 @@ final class SchemaConfirmationTest extends FakeClusterFixture {
                         client.decideAsync(STREAM, unknownParameter))
                 .forEach(call -> assertFailure(call, ErrorCode.NO_QUORUM, "metadata group", "unknown "));
         assertFailure(client.refreshSchemaAsync(SHORT_TIMEOUT), ErrorCode.NO_QUORUM, "metadata group");
+        assertThatThrownBy(() -> client.refreshSchema(SHORT_TIMEOUT))
+                .isInstanceOf(VelocityException.class)
+                .hasMessageContaining("metadata group");
         assertFailure(
                 client.appendAsync(STREAM, FakeCluster.createEvent().with("note", 7)), ErrorCode.INVALID_INPUT, "type");
     }

@@ -121,6 +121,13 @@ public final class EventFormat {
                 && !valueFormat.strings().isVerbatim();
     }
 
+    /** Returns whether the spaces around a value of {@code column} are part of it. */
+    public boolean keepsSpaces(int column) {
+        return columns[column].type() == FieldType.STRING
+                && valueFormat.strings().isVerbatim()
+                && !valueFormat.strings().trims();
+    }
+
     public @Nullable String[] createRow() {
         return new String[columns.length];
     }

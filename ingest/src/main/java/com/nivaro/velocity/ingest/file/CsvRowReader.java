@@ -13,6 +13,7 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ final class CsvRowReader implements RowReader {
     private final Iterator<CsvRecord> records;
     private final ImportOptions options;
     private final List<String> cells = new ArrayList<>();
+    private final BitSet strippedCells = new BitSet();
+    private EventFormat format;
     private CsvHeader.Binding binding;
     private HeaderMatcher headers;
     private long lineNumber;
@@ -60,6 +63,7 @@ final class CsvRowReader implements RowReader {
 
     @Override
     public void bindColumns(EventFormat format) {
+        this.format = format;
         binding = header.bindColumns(format, options);
         headers = new HeaderMatcher(
                 header,
@@ -129,6 +133,13 @@ final class CsvRowReader implements RowReader {
         @Nullable String[] row = new String[binding.cellsByColumn().length];
         for (int column = 0; column < row.length; column++) {
             for (int index : binding.cellsByColumn()[column]) {
+                if (strippedCells.get(index) && format.keepsSpaces(column)) {
+                    // Earlier releases stored this value without the spaces, so with them a repeated import would add
+                    // an event.
+                    throw createInputError(header.names().get(index)
+                            + " starts or ends with a space, which may be padding; set --trim to drop it,"
+                            + " or write the cell as =\" text \" to keep it");
+                }
                 String text = convertCell(cells.get(index));
                 if (!text.isEmpty()) {
                     row[column] = row[column] == null ? text : row[column] + " " + text;
@@ -148,6 +159,7 @@ final class CsvRowReader implements RowReader {
         for (int index = 0; index < record.getFieldCount(); index++) {
             String cell = TextFormat.stripSpaces(record.getField(index));
             cells.add(cell);
+            strippedCells.set(index, cell.length() < record.getField(index).length());
             rowLength += cell.length();
         }
     }

@@ -114,6 +114,17 @@ final class FileImporterTest implements FileImporter.Listener {
                 .containsOnly(List.of(device));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {" c", "c\u00a0", "\" c \""})
+    void dropsNoSpacesFromAVerbatimStringUnlessAskedToTrim(String card) throws IOException {
+        String csv = HEADER + "1," + card + ",m,1\n2,d,m, 1\n3,=\" e \",m,1\n";
+        strings = new TextFormat(null, false, true);
+        assertThat(readColumn(csv, "card")).containsExactly("d", " e ");
+        assertThat(rejections).singleElement().asString().contains("card", "--trim");
+        strings = new TextFormat(null, true, true);
+        assertThat(readColumn(csv, "card")).containsExactly("c", "d", "e");
+    }
+
     @Test
     void takesOnlyTheListedNullValuesAndKeepsNamibia() throws IOException {
         String csv = "id,card,merchant,amount,country\n1,c,m,1,NA\n2,c,m,1,\\N\n3,c,m,1,NULL\n";
