@@ -13,16 +13,29 @@ public final class PauseDetector {
     /** Reading the input of a pause takes at most a quarter of its length, and at most this long. */
     private static final long MAX_DRAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-    private record Pause(long lengthNanos, long drainedNanos) {}
+    /**
+     * A shorter pause interrupts the reading, and so restarts its time. Without this limit on the restarts, a reader that is
+     * short of CPU would refuse writes for ever after one long pause.
+     */
+    private static final int MAX_DRAIN_FACTOR = 4;
+
+    private record Pause(long lengthNanos, long drainedNanos, long restartLimitNanos) {}
 
     private volatile long dueNanos = Long.MAX_VALUE;
-    private volatile Pause lastPause = new Pause(0, Long.MIN_VALUE);
+    private volatile Pause lastPause = new Pause(0, Long.MIN_VALUE, Long.MIN_VALUE);
 
     /** Records that the reader runs at {@code nowNanos}, and will run again by {@code nextNanos} unless it is paused. */
     public void recordActivity(long nowNanos, long nextNanos) {
         if (isOverdue(dueNanos, nowNanos)) {
-            long lengthNanos = getMaxDelayNanos(nowNanos);
-            lastPause = new Pause(lengthNanos, nowNanos + Math.min(lengthNanos / 4, MAX_DRAIN_NANOS));
+            Pause previous = lastPause;
+            long overdueNanos = nowNanos - dueNanos;
+            boolean isRestart = nowNanos < previous.restartLimitNanos && getMaxDelayNanos(nowNanos) > overdueNanos;
+            long lengthNanos = isRestart ? previous.lengthNanos : overdueNanos;
+            long drainNanos = Math.min(lengthNanos / 4, MAX_DRAIN_NANOS);
+            lastPause = new Pause(
+                    lengthNanos,
+                    nowNanos + drainNanos,
+                    isRestart ? previous.restartLimitNanos : nowNanos + MAX_DRAIN_FACTOR * drainNanos);
         }
         dueNanos = Math.max(nowNanos, nextNanos);
     }

@@ -20,4 +20,15 @@ class PauseDetectorTest {
         assertThat(detector.getMaxDelayNanos(509 * MILLISECOND)).isEqualTo(400 * MILLISECOND);
         assertThat(detector.getMaxDelayNanos(510 * MILLISECOND)).isZero();
     }
+
+    @Test
+    void forgetsALongPauseAlthoughShortOnesKeepFollowing() {
+        detector.recordActivity(0, 0);
+        for (long millis = 3_000; millis < 10_000; millis += 100) {
+            detector.recordActivity(millis * MILLISECOND, millis * MILLISECOND);
+            assertThat(detector.getMaxDelayNanos(millis * MILLISECOND) / MILLISECOND)
+                    .as("millis=%s", millis)
+                    .isEqualTo(millis < 5_000 ? 3_000 : 100);
+        }
+    }
 }
