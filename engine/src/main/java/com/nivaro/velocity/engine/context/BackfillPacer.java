@@ -4,10 +4,13 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the backfills of all partitions that one shard owns to 100 batches, and so 25,600 events, per second. A batch
- * passes through the same queues as clients' writes, so its duration measures their load, and a slow one delays the next.
+ * passes through the same queues as clients' writes, so its excess duration measures their load, and delays the next.
  */
 public final class BackfillPacer {
     public static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+    /** A scan, a lookup, an fsync and a round trip between zones can take this long without any queue. */
+    private static final long NORMAL_BATCH_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
     private static final int PAUSE_PER_BATCH_DURATION = 2;
     private static final long MAX_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -27,7 +30,8 @@ public final class BackfillPacer {
     }
 
     public void recordCompletion(long startNanos, long nowNanos) {
-        long pauseNanos = Math.min(MAX_PAUSE_NANOS, PAUSE_PER_BATCH_DURATION * (nowNanos - startNanos));
+        long excessNanos = nowNanos - startNanos - NORMAL_BATCH_NANOS;
+        long pauseNanos = Math.clamp(PAUSE_PER_BATCH_DURATION * excessNanos, 0, MAX_PAUSE_NANOS);
         nextBatchNanos = Math.max(nextBatchNanos, nowNanos + pauseNanos);
     }
 }

@@ -8,8 +8,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class BackfillPacerTest {
     @ParameterizedTest
-    @CsvSource({"1, 10", "20, 60", "5000, 6000"})
-    void pausesForTwiceTheDurationOfABatchWithinLimits(long durationMillis, long expectedStartMillis) {
+    @CsvSource({"1, 10", "9, 10", "20, 20", "50, 110", "5000, 6000"})
+    void pausesForTwiceTheExcessDurationOfABatchWithinLimits(long durationMillis, long expectedStartMillis) {
         BackfillPacer pacer = new BackfillPacer(0);
         pacer.recordStart(0);
         pacer.recordCompletion(0, TimeUnit.MILLISECONDS.toNanos(durationMillis));
