@@ -192,7 +192,14 @@ final class Replica extends ShardRaftHost implements ReplicaState.Listener, Auto
 
     @Override
     public boolean isShortOfResources() {
-        return super.isShortOfResources() || replicaState.getCheckpointer().hasFailed();
+        return super.isShortOfResources()
+                || replicaState.getCheckpointer().hasFailed()
+                || replicaState.getCheckpointer().isBehind();
+    }
+
+    @Override
+    public long getLookupWaitNanos(long nowNanos) {
+        return writes.getLookupWaitNanos(nowNanos);
     }
 
     @Override

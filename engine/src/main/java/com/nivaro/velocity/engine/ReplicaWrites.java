@@ -61,7 +61,11 @@ final class ReplicaWrites {
         return owner == null ? null : owner.getCommandLog();
     }
 
-    /** Returns whether that log can take deltas now. */
+    long getLookupWaitNanos(long nowNanos) {
+        return owner == null ? 0 : owner.getLookupWaitNanos(nowNanos);
+    }
+
+    /** Returns whether the owner's log can take deltas now. */
     boolean isLogAvailable() {
         return raft.canPropose() && admission.findLogOverload() == null;
     }

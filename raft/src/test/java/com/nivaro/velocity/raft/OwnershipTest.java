@@ -209,6 +209,45 @@ class OwnershipTest {
     }
 
     @Test
+    void returnsOwnershipWhileEveryNodeStallsEqually() {
+        TestGroup group = TestGroup.startGroup();
+        group.nodes.forEach(node -> node.stallPercent = 20);
+        group.isolateNode(1);
+        group.runForMillis(500);
+        group.healLinks();
+        assertThat(group.waitUntil(() -> group.getReplica(1).canPropose())).isLessThan(3_100);
+    }
+
+    @Test
+    void returnsOwnershipWithinAMinuteHoweverOftenThePreferredOwnerHasStalled() {
+        TestGroup group = TestGroup.startGroup();
+        for (int stallCount = 1; stallCount <= 4; stallCount++) {
+            group.getNode(1).stallPercent = 60;
+            group.waitUntil(() -> !group.getReplica(1).isOwner());
+            group.getNode(1).stallPercent = 0;
+            for (int seconds = 0; !group.getReplica(1).isOwner(); seconds++) {
+                assertThat(seconds).as("stallCount=%s", stallCount).isLessThan(60);
+                group.runForMillis(1_000);
+            }
+        }
+    }
+
+    @Test
+    void returnsOwnershipAlthoughThePreferredOwnerIsBrieflyLateEveryFewSeconds() {
+        TestGroup group = TestGroup.startGroup();
+        group.isolateNode(1);
+        group.runForMillis(500);
+        group.healLinks();
+        for (int pauseCount = 0; !group.getReplica(1).isOwner(); pauseCount++) {
+            assertThat(pauseCount).isLessThan(5);
+            group.getNode(1).isPaused = true;
+            group.runForMillis(130);
+            group.getNode(1).isPaused = false;
+            group.runForMillis(2_000);
+        }
+    }
+
+    @Test
     void addsTheHostsOffsetToTheDelayOfAReturn() {
         TestGroup group = TestGroup.startGroup();
         group.nodes.forEach(node -> node.failbackOffsetNanos = 1_000_000_000);

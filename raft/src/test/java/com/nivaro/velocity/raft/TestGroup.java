@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 public final class TestGroup {
     private static final int TIMEOUT_STEP_COUNT = 20_000;
 
-    private record Envelope(int fromNodeId, int toNodeId, byte[] body) {}
+    private record Envelope(int fromNodeId, int toNodeId, byte[] body, long arrivalNanos) {}
 
     public Membership membership;
     final RaftOptions options;
@@ -31,6 +31,7 @@ public final class TestGroup {
     public BiPredicate<Integer, Message> isMessageLost = (_, _) -> false;
 
     public long nowNanos;
+    int messageDelayMillis;
     long startCount;
     public long highestOwnedEpoch;
 
@@ -114,8 +115,10 @@ public final class TestGroup {
     public void runForMillis(int millis) {
         for (int step = 0; step < millis; step++) {
             nowNanos += 1_000_000;
-            List<Envelope> arrived = List.copyOf(messages);
-            messages.clear();
+            List<Envelope> arrived = messages.stream()
+                    .filter(envelope -> envelope.arrivalNanos() <= nowNanos)
+                    .toList();
+            messages.removeIf(envelope -> envelope.arrivalNanos() <= nowNanos);
             for (Envelope envelope : arrived) {
                 TestNode target = getNode(envelope.toNodeId());
                 if (target.isRunning && !target.isPaused) {
@@ -130,7 +133,8 @@ public final class TestGroup {
         if (isMessageLost.test(toNodeId, Message.read(new ByteReader(body)))) {
             return;
         }
-        (isLinkCut.test(fromNodeId, toNodeId) ? lostMessages : messages).add(new Envelope(fromNodeId, toNodeId, body));
+        (isLinkCut.test(fromNodeId, toNodeId) ? lostMessages : messages)
+                .add(new Envelope(fromNodeId, toNodeId, body, nowNanos + messageDelayMillis * 1_000_000L));
     }
 
     /** Delivers in the next step what cut links have kept from {@code toNodeId}. */

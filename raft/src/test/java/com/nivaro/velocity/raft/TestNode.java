@@ -17,6 +17,8 @@ import java.util.function.IntPredicate;
 
 /** A replica's host and disk. Writes become durable one step after they are made, unless the disk is stalled. */
 public final class TestNode implements RaftHost, LogStorage {
+    private record Write(Runnable effect, long durableNanos) {}
+
     public final int id;
     public final List<Integer> appliedValues = new ArrayList<>();
     public RaftReplica replica;
@@ -26,6 +28,7 @@ public final class TestNode implements RaftHost, LogStorage {
     boolean isShortOfResources;
     boolean isCatchingUp;
     int stallPercent;
+    int syncDelayMillis;
     public IntPredicate isPeerReachable = _ -> true;
     long failbackOffsetNanos;
     public boolean isMarkedVerified;
@@ -40,7 +43,7 @@ public final class TestNode implements RaftHost, LogStorage {
 
     private final TestGroup group;
     private final ByteWriter message = new ByteWriter();
-    private final List<Runnable> unsyncedWrites = new ArrayList<>();
+    private final List<Write> unsyncedWrites = new ArrayList<>();
     private final List<Runnable> pendingReads = new ArrayList<>();
     private final TreeMap<Long, LogEntry> entries = new TreeMap<>();
     private byte[] hardState = new byte[0];
@@ -126,9 +129,10 @@ public final class TestNode implements RaftHost, LogStorage {
 
     void runStep() {
         if (!isDiskStalled) {
-            unsyncedWrites.forEach(Runnable::run);
-            unsyncedWrites.clear();
-            replica.onDurable(writeSequence);
+            while (!unsyncedWrites.isEmpty() && unsyncedWrites.getFirst().durableNanos() <= group.nowNanos) {
+                unsyncedWrites.removeFirst().effect().run();
+            }
+            replica.onDurable(writeSequence - unsyncedWrites.size());
         }
         pendingReads.forEach(Runnable::run);
         pendingReads.clear();
@@ -250,7 +254,7 @@ public final class TestNode implements RaftHost, LogStorage {
     }
 
     private long submitWrite(Runnable effect) {
-        unsyncedWrites.add(effect);
+        unsyncedWrites.add(new Write(effect, group.nowNanos + syncDelayMillis * 1_000_000L));
         return ++writeSequence;
     }
 }

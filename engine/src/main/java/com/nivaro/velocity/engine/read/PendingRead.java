@@ -18,7 +18,7 @@ final class PendingRead {
     final int weight;
     final char keyFingerprint;
 
-    /** From then on, a read that allows a partial answer waits for no source. */
+    /** From then on, a read that allows a partial answer waits for no source, and no read waits for its turn to look up. */
     final long partialAnswerNanos;
 
     long requiredRound = NO_ROUND;

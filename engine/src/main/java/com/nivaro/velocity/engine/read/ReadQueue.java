@@ -39,6 +39,12 @@ public final class ReadQueue {
     /** A poll ends at this size of answers, so that the host sends them, or closes a client that does not read. */
     private static final int MAX_ANSWER_BYTES_PER_POLL = 256 << 10;
 
+    /**
+     * Further lookups wait here, where they can be refused. In the storage's queue they would run after their timeouts, so
+     * that no read is answered in time, and the lookups of writes would wait behind them.
+     */
+    private static final int MAX_RUNNING_LOOKUPS = 32;
+
     private static final byte[][] NO_RECORDS = {};
 
     private final ShardContext context;
@@ -60,6 +66,11 @@ public final class ReadQueue {
 
     /** The reads that wait for anything else: a position, a delta of their key, cluster time or a partial answer. */
     private final ArrayDeque<PendingRead> blockedReads = new ArrayDeque<>();
+
+    /** The reads that wait for one of the {@link #MAX_RUNNING_LOOKUPS}, during the first half of their timeout. */
+    private final ArrayDeque<PendingRead> queuedLookups = new ArrayDeque<>();
+
+    private int runningLookupCount;
 
     /** Of the reads that wait here or for a lookup; see {@code EngineOptions#maxPendingRequests}. */
     private int pendingWeight;
@@ -129,6 +140,9 @@ public final class ReadQueue {
         if (pendingWeight == 0) {
             return Instants.NO_DEADLINE;
         }
+        for (int count = runningLookupCount; count < MAX_RUNNING_LOOKUPS && !queuedLookups.isEmpty(); count++) {
+            dueReads.add(queuedLookups.remove());
+        }
         takeProvenReads(primaryReads, primaryFreshness);
         takeProvenReads(secondaryReads, secondaryFreshness);
         // Each term only rises, so the sum changes whenever a blocked read can have become ready.
@@ -147,6 +161,7 @@ public final class ReadQueue {
             nextTimeoutScanNanos = nowNanos + TIMEOUT_SCAN_INTERVAL_NANOS;
             takeEndedReads(primaryReads, nowNanos);
             takeEndedReads(secondaryReads, nowNanos);
+            queuedLookups.removeIf(read -> nowNanos >= read.partialAnswerNanos && dueReads.add(read));
         }
         if (advanceDueReads(nowNanos)) {
             // Reads remain due, or replication was polled before a read requested a round.
@@ -161,7 +176,8 @@ public final class ReadQueue {
     /** Refuses all reads from now on, because the state is about to be replaced or removed. */
     public void close(VelocityException reason) {
         refusal = reason;
-        for (Collection<PendingRead> reads : List.of(dueReads, primaryReads, secondaryReads, blockedReads)) {
+        for (Collection<PendingRead> reads :
+                List.of(dueReads, primaryReads, secondaryReads, blockedReads, queuedLookups)) {
             reads.forEach(read -> read.request.refuse(reason));
             reads.clear();
         }
@@ -241,7 +257,7 @@ public final class ReadQueue {
                 answerRead(read, stored, isWithinBound || !missingSources.isEmpty(), missingSources, nowNanos);
             }
         } else if (nowNanos < read.request.deadlineNanos()) {
-            blockRead(read);
+            blockRead(read, blockedReads);
         } else if (missingSources != null) {
             read.request.refuse(ErrorCode.POSITION_NOT_REACHED, "the replica did not reach min_position in time");
         } else {
@@ -277,11 +293,11 @@ public final class ReadQueue {
     }
 
     /** A blocked read is outside the budget, so it keeps no records. */
-    private void blockRead(PendingRead read) {
+    private void blockRead(PendingRead read, ArrayDeque<PendingRead> queue) {
         read.checkpointedRecords = List.of();
         read.checkpointIndex = -1;
         pendingWeight += read.weight;
-        blockedReads.add(read);
+        queue.add(read);
     }
 
     private void setBudgetBytes(PendingRead read, long byteCount) {
@@ -291,9 +307,10 @@ public final class ReadQueue {
 
     private void lookUpRecords(PendingRead read, long nowNanos) {
         long estimatedBytes = (long) read.prepared.getRecordKeys().length * RecordBudget.ESTIMATED_RECORD_BYTES;
-        if (!budget.hasRoom(estimatedBytes)) {
-            if (nowNanos < read.request.deadlineNanos()) {
-                blockRead(read);
+        boolean isAtLookupLimit = runningLookupCount == MAX_RUNNING_LOOKUPS;
+        if (isAtLookupLimit || !budget.hasRoom(estimatedBytes)) {
+            if (nowNanos < (isAtLookupLimit ? read.partialAnswerNanos : read.request.deadlineNanos())) {
+                blockRead(read, isAtLookupLimit ? queuedLookups : blockedReads);
             } else {
                 read.request.refuse(ErrorCode.OVERLOADED, "the replica is reading too many stored records");
             }
@@ -302,7 +319,9 @@ public final class ReadQueue {
         setBudgetBytes(read, estimatedBytes);
         long checkpointIndex = checkpointer.getCheckpointIndex();
         pendingWeight += read.weight;
+        runningLookupCount++;
         storage.readRecords(List.of(read.prepared.getRecordKeys()), records -> {
+            runningLookupCount--;
             if (refusal != null) {
                 read.request.refuse(refusal);
             } else if (records == null) {

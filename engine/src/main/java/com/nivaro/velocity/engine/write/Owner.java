@@ -94,6 +94,10 @@ public final class Owner {
         return pendingWeight;
     }
 
+    public long getLookupWaitNanos(long nowNanos) {
+        return lookups.getWaitNanos(nowNanos);
+    }
+
     public CommandLog getCommandLog() {
         return proposer;
     }

@@ -36,6 +36,9 @@ public final class PendingWrite {
     /** The number of completed checkpoints when its lookup began. */
     long checkpointCount;
 
+    /** When its read from storage began. */
+    long lookupStartNanos;
+
     /** Whether the storage has failed to read a record, so that {@link #stored} is incomplete. */
     boolean hasFailedLookup;
 

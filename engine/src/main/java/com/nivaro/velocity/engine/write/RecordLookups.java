@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,7 @@ final class RecordLookups {
 
     private final PartitionState state;
     private final PartitionStorage storage;
-    private final Set<PendingWrite> runningWrites = new LinkedHashSet<>();
+    private final SequencedSet<PendingWrite> runningWrites = new LinkedHashSet<>();
     private final RecordBudget.Account budget;
     private final WriteSizes sizes;
     private final ArrayDeque<PendingWrite> latchedWrites = new ArrayDeque<>();
@@ -39,6 +39,7 @@ final class RecordLookups {
     private List<PendingWrite> queuedWrites = new ArrayList<>();
     private int runningBatchCount;
     private long lastStartNanos;
+    private long lastPollNanos;
 
     RecordLookups(PartitionState state, PartitionStorage storage, RecordBudget.Account budget) {
         this.budget = budget;
@@ -57,6 +58,7 @@ final class RecordLookups {
 
     /** Starts a batch if one is due, and returns the next deadline. */
     long poll(long nowNanos) {
+        lastPollNanos = nowNanos;
         if (queuedWrites.isEmpty() || runningBatchCount == MAX_RUNNING_BATCHES) {
             return Instants.NO_DEADLINE;
         }
@@ -91,6 +93,11 @@ final class RecordLookups {
     /** Returns whether {@link #pollCompleted} has work to do. */
     boolean hasCompleted() {
         return !completed.isEmpty() || canStartLookup();
+    }
+
+    /** Returns the age of the oldest running lookup, or 0. */
+    long getWaitNanos(long nowNanos) {
+        return runningWrites.isEmpty() ? 0 : nowNanos - runningWrites.getFirst().lookupStartNanos;
     }
 
     void forEachWrite(Consumer<PendingWrite> action) {
@@ -185,6 +192,7 @@ final class RecordLookups {
     private List<byte[]> startBatch(List<PendingWrite> batch) {
         List<byte[]> keys = new ArrayList<>();
         for (PendingWrite write : batch) {
+            write.lookupStartNanos = lastPollNanos;
             runningWrites.add(write);
             for (int index = 0; index < write.keys.length; index++) {
                 if (write.stored[index] == null) {

@@ -36,6 +36,7 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
     final Shard shard;
     long nowNanos;
     long logBytes;
+    boolean areCheckpointsStalled;
 
     private final ArrayDeque<Runnable> completions = new ArrayDeque<>();
     private final ByteReader frame = new ByteReader();
@@ -148,7 +149,9 @@ final class BenchmarkShard implements ShardHost, ClientSession, PartitionStorage
 
     @Override
     public void writeCheckpoint(RecoveryPoint point, CheckpointCut cut, Consumer<Boolean> callback) {
-        completions.add(() -> callback.accept(true));
+        if (!areCheckpointsStalled) {
+            completions.add(() -> callback.accept(true));
+        }
     }
 
     @Override

@@ -34,11 +34,15 @@ public final class OwnershipPenalty {
     /** A stall that the owner's work causes ends with the handover, and would return with the ownership. */
     private static final long FIRST_STALL_HOLD_NANOS = 10_000_000_000L;
 
-    private static final long MAX_STALL_HOLD_NANOS = 16 * FIRST_STALL_HOLD_NANOS;
+    private static final long MAX_STALL_HOLD_NANOS = 4 * FIRST_STALL_HOLD_NANOS;
+
+    /** While all machines are busy, each has moments without a stall. They must not attract the ownership. */
+    private static final long STALL_RETENTION_NANOS = 15_000_000_000L;
 
     private final ReplicaContext context;
     private long stallHoldNanos;
     private long stallHoldEndNanos;
+    private long stallRetentionEndNanos;
     private int currentValue;
     private int reportedValue;
     private boolean isNodeCatchingUp;
@@ -97,8 +101,17 @@ public final class OwnershipPenalty {
             currentValue |= voterId == context.nodeId || context.host.isReachable(voterId) ? 0 : UNREACHABLE_PEER;
         }
         int stallPercent = context.host.getStallPercent();
+        currentValue |=
+                context.host.getLookupWaitNanos(context.nowNanos) > context.options.diskTimeoutNanos() ? STALLING : 0;
         currentValue |= stallPercent > MAX_OWNER_STALL_PERCENT ? STALLING : 0;
-        boolean mayStall = stallPercent > MAX_CANDIDATE_STALL_PERCENT || context.activeNanos < stallHoldEndNanos;
+        if (stallPercent > MAX_CANDIDATE_STALL_PERCENT) {
+            stallRetentionEndNanos = context.activeNanos + STALL_RETENTION_NANOS;
+        }
+        // The preferred owner has the limit of an owner, or its partitions could not return while all machines are
+        // busy.
+        boolean isPreferred = context.nodeId == context.getMembership().preferredOwnerId();
+        boolean mayStall = context.activeNanos < stallHoldEndNanos
+                || (!isPreferred && context.activeNanos < stallRetentionEndNanos);
         int candidateValue = currentValue | (mayStall ? STALLING : 0);
         if (candidateValue >= reportedValue || context.activeNanos >= reportExpiryNanos) {
             reportedValue = candidateValue;

@@ -37,6 +37,11 @@ public interface RaftHost {
         return 0;
     }
 
+    /** Returns for how long the oldest write of this owner has been waiting for a read of stored records, or 0. */
+    default long getLookupWaitNanos(long nowNanos) {
+        return 0;
+    }
+
     /** Returns how much longer than the configured delay this group waits before it returns to its preferred owner. */
     default long getFailbackOffsetNanos() {
         return 0;

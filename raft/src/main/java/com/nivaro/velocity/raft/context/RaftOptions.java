@@ -7,7 +7,7 @@ package com.nivaro.velocity.raft.context;
  * @param electionTimeoutNanos the shortest silence of the owner that starts an election; rank adds up to 40%
  * @param roundIntervalNanos the shortest interval between freshness rounds
  * @param commitDelayNanos how long after a message the commit index waits for another message to carry it
- * @param diskTimeoutNanos how long a write may stay unsynced before the replica gives up ownership
+ * @param diskTimeoutNanos how long a write may stay unsynced, or wait for a lookup, before the replica gives up ownership
  * @param preferredOwnerDelayNanos how long the preferred owner must be healthy before it gets ownership back
  */
 public record RaftOptions(

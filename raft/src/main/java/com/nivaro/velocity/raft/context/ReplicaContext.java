@@ -37,6 +37,7 @@ public final class ReplicaContext {
     public final CheckpointTracker checkpoints;
     public final CheckpointSources checkpointSources = new CheckpointSources(this);
     public final OwnershipPenalty penalty = new OwnershipPenalty(this);
+    public final ElectionBackoff electionBackoff;
     public final SplittableRandom random;
 
     /** Distinguishes this start of the replica from every other. */
@@ -93,6 +94,7 @@ public final class ReplicaContext {
         nonce = incarnation;
         fileIdentity = recovered.fileIdentity();
         writes = new WriteTracker(options.diskTimeoutNanos());
+        electionBackoff = new ElectionBackoff(options.electionTimeoutNanos());
         rounds = new FreshnessRounds(options, nowNanos);
 
         StoredState stored = StoredState.decode(recovered.hardState());
@@ -121,9 +123,9 @@ public final class ReplicaContext {
                 ? checkpoint.epoch()
                 : Math.max(checkpoint.epoch(), recovered.entries().getLast().epoch());
         if (loggedEpoch > hardState.epoch()) {
-            saveHardState(new HardState(loggedEpoch, NO_NODE, isLost));
+            writeHardState(new HardState(loggedEpoch, NO_NODE, isLost));
         } else if (isLost) {
-            saveHardState(new HardState(hardState.epoch(), hardState.votedFor(), true));
+            writeHardState(new HardState(hardState.epoch(), hardState.votedFor(), true));
         }
         log = new RaftLog(
                 checkpoint,
@@ -139,6 +141,7 @@ public final class ReplicaContext {
         // A running replica is polled every heartbeat interval, so a much longer gap is its own pause.
         activeNanos += Math.clamp(newNowNanos - nowNanos, 0, 2 * options.heartbeatNanos());
         nowNanos = Math.max(nowNanos, newNowNanos);
+        electionBackoff.advanceTime(activeNanos, ownerNodeId != NO_NODE);
     }
 
     public void requestPoll() {
@@ -194,6 +197,13 @@ public final class ReplicaContext {
     }
 
     public void saveHardState(HardState state) {
+        if (isVerified && state.epoch() > getEpoch()) {
+            electionBackoff.recordEpochEnd(log.getPosition(log.getCommitIndex()).epoch() == getEpoch());
+        }
+        writeHardState(state);
+    }
+
+    private void writeHardState(HardState state) {
         hardState = state;
         hardStateSequence = writes.recordWrite(storage.saveHardState(new StoredState(state, generations).encode()));
     }

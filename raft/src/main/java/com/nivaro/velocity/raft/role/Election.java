@@ -21,6 +21,7 @@ public final class Election {
     private long retransmitNanos;
     private boolean isPreVoting;
     private int preVoteMask;
+    private boolean isVoteUnsynced;
 
     /** The epoch in which this replica voted for itself. Late votes still count after it has returned to PreVote. */
     private long campaignEpoch = NO_EPOCH;
@@ -56,6 +57,7 @@ public final class Election {
 
     public void stopCampaign() {
         isPreVoting = false;
+        isVoteUnsynced = false;
         campaignEpoch = NO_EPOCH;
         resetTimeout();
     }
@@ -79,6 +81,11 @@ public final class Election {
     /** Runs the timers of a replica that is not the owner, and returns the delay until the next. */
     public long poll() {
         long activeNanos = context.activeNanos;
+        if (isVoteUnsynced) {
+            // No peer learns of a vote before it is durable, so the timeout starts then.
+            resetTimeout();
+            isVoteUnsynced = !context.isHardStateDurable();
+        }
         if (activeNanos >= timeoutDeadlineNanos) {
             context.setOwner(NO_NODE);
             if (!isPreVoting && context.canCampaign() && context.isHardStateDurable()) {
@@ -113,7 +120,7 @@ public final class Election {
         voteMask = context.getOwnMask();
         excludedMask = 0;
         retransmitNanos = context.activeNanos;
-        context.saveHardState(new HardState(campaignEpoch, context.nodeId, false));
+        saveVote(campaignEpoch, context.nodeId);
         context.setOwner(NO_NODE);
     }
 
@@ -133,8 +140,8 @@ public final class Election {
         if ((votedFor == NO_NODE || votedFor == candidateId)
                 && !context.log.getLastPosition().isAfter(request.last())) {
             if (votedFor == NO_NODE) {
-                context.saveHardState(new HardState(context.getEpoch(), candidateId, false));
                 stopCampaign();
+                saveVote(context.getEpoch(), candidateId);
             }
             context.sendWhenDurable(candidateId, new Vote(context.getEpoch(), false, request.incarnation()));
         }
@@ -156,7 +163,7 @@ public final class Election {
         int ownerNodeId = context.getOwnerNodeId();
         boolean hasLiveOwner = ownerNodeId == context.nodeId
                 || (ownerNodeId != NO_NODE
-                        && context.activeNanos - ownerContactNanos < context.options.electionTimeoutNanos() / 2);
+                        && context.activeNanos - ownerContactNanos < context.electionBackoff.getTimeoutNanos() / 2);
         if (hasLiveOwner || !context.isHardStateDurable()) {
             return;
         }
@@ -178,13 +185,18 @@ public final class Election {
         }
     }
 
+    private void saveVote(long epoch, int candidateId) {
+        context.saveHardState(new HardState(epoch, candidateId, false));
+        isVoteUnsynced = true;
+    }
+
     private int getRank() {
         return context.getConfiguration()
                 .getRank(context.nodeId, context.getMembership().preferredOwnerId());
     }
 
     private void resetTimeout() {
-        long baseNanos = context.options.electionTimeoutNanos();
+        long baseNanos = context.electionBackoff.getTimeoutNanos();
         long staggerNanos = getRank() * baseNanos * 3 / 20 + context.random.nextLong(baseNanos / 10);
         timeoutDeadlineNanos = context.activeNanos + baseNanos + staggerNanos;
     }

@@ -11,8 +11,11 @@ import org.jspecify.annotations.Nullable;
  * proposing, answers what it has proposed, and tells the target to campaign.
  */
 public final class Handover {
-    /** Small, because uneven ownership costs more than a handover, and any short lag restarts the delay. */
+    /** Small, because uneven ownership costs more than a handover, and any lag extends the delay. */
     private static final int MAX_BACKOFF_SHIFT = 3;
+
+    /** Each millisecond in which the preferred owner is unhealthy cancels this many of its healthy time. */
+    private static final int UNHEALTHY_TIME_WEIGHT = 10;
 
     private static final long UNKNOWN_OFFSET = -1;
 
@@ -27,6 +30,7 @@ public final class Handover {
     private long sampledIndex;
     private long sampledNanos;
     private long healthySinceNanos;
+    private long lastCheckNanos;
     private long lastFailbackNanos;
     private int backoffShift;
     private long failbackOffsetNanos = UNKNOWN_OFFSET;
@@ -121,6 +125,8 @@ public final class Handover {
 
     private boolean takeFailbackAttempt(FollowerProgress preferred) {
         long activeNanos = context.activeNanos;
+        long elapsedNanos = activeNanos - lastCheckNanos;
+        lastCheckNanos = activeNanos;
         if (preferred.getVerifiedMatchIndex() >= sampledIndex) {
             sampledIndex = context.log.getLastIndex();
             sampledNanos = activeNanos;
@@ -129,7 +135,7 @@ public final class Handover {
                 || preferred.getPenalty() > context.penalty.getCurrentValue()
                 || activeNanos - sampledNanos > timeoutNanos / 2) {
             failbackOffsetNanos = UNKNOWN_OFFSET;
-            healthySinceNanos = activeNanos;
+            healthySinceNanos = Math.min(activeNanos, healthySinceNanos + (1 + UNHEALTHY_TIME_WEIGHT) * elapsedNanos);
             return false;
         }
         long delayNanos = context.options.preferredOwnerDelayNanos();

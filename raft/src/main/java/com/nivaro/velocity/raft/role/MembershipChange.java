@@ -20,9 +20,8 @@ final class MembershipChange {
     private long confirmedVersion;
     private long requiredRound;
 
-    // The learners keep up if they reach a sampled commit index within half an election timeout.
+    /** The learners keep up if they reach this commit index without falling behind the owner's stream meanwhile. */
     private long sampledIndex;
-    private long sampleDeadlineNanos = -1;
 
     MembershipChange(ReplicaContext context) {
         this.context = context;
@@ -44,12 +43,12 @@ final class MembershipChange {
         if (confirmedVersion != membership.targetVersion()) {
             confirmedVersion = membership.targetVersion();
             requiredRound = context.rounds.requestRound();
-        }
-        if (context.activeNanos > sampleDeadlineNanos) {
             sampledIndex = log.getCommitIndex();
-            sampleDeadlineNanos = context.activeNanos + context.options.electionTimeoutNanos() / 2;
         }
-        if (provenRound < requiredRound || findLaggingLearner(followers) != null) {
+        if (findLaggingLearner(followers, 0) != null) {
+            sampledIndex = log.getCommitIndex();
+        }
+        if (provenRound < requiredRound || findLaggingLearner(followers, sampledIndex) != null) {
             return null;
         }
         Configuration next = current.beginChange(membership);
@@ -66,7 +65,7 @@ final class MembershipChange {
     String describeProgress(FollowerProgress[] followers) {
         FollowerProgress learner = context.getMembership().targetVersion()
                         > context.getConfiguration().getVersion()
-                ? findLaggingLearner(followers)
+                ? findLaggingLearner(followers, sampledIndex)
                 : null;
         return learner == null
                 ? ""
@@ -78,13 +77,13 @@ final class MembershipChange {
                                 log.getCommitIndex());
     }
 
-    private @Nullable FollowerProgress findLaggingLearner(FollowerProgress[] followers) {
+    private @Nullable FollowerProgress findLaggingLearner(FollowerProgress[] followers, long requiredIndex) {
         Membership membership = context.getMembership();
         List<Member> targetVoters = membership.targetVoters();
         for (FollowerProgress follower : followers) {
             // A learner with an older map might yet act on one that tells it to delete its replica.
             boolean isReady = follower.canTakeOver()
-                    && follower.getVerifiedMatchIndex() >= sampledIndex
+                    && follower.getVerifiedMatchIndex() >= requiredIndex
                     && follower.getTargetVersion() >= membership.targetVersion();
             if (follower.getMask() == 0
                     && !isReady

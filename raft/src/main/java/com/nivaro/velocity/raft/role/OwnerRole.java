@@ -97,7 +97,7 @@ public final class OwnerRole implements Role {
     public boolean hasQuorum() {
         int mask = ownMask;
         for (FollowerProgress follower : followers) {
-            mask |= follower.getSilenceNanos() <= context.options.electionTimeoutNanos() ? follower.getMask() : 0;
+            mask |= follower.getSilenceNanos() <= context.electionBackoff.getTimeoutNanos() ? follower.getMask() : 0;
         }
         return context.getConfiguration().isMajority(mask);
     }

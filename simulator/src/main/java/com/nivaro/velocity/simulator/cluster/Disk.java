@@ -43,6 +43,8 @@ public final class Disk {
     private long durableSequence;
     private long markerSequence;
     private long extraSyncNanos;
+    private long lookupNanos;
+    private long lookupEndNanos;
     private long crashCount;
     private boolean isSyncing;
 
@@ -66,6 +68,17 @@ public final class Disk {
 
     public void setExtraSyncNanos(long nanos) {
         extraSyncNanos = nanos;
+    }
+
+    /** Makes the lookups of records run one at a time, for {@code nanos} per key. */
+    public void setLookupNanos(long nanos) {
+        lookupNanos = nanos;
+    }
+
+    /** Queues a lookup, and returns the delay until the disk has served it. */
+    long reserveLookup(int keyCount) {
+        lookupEndNanos = Math.max(lookupEndNanos, scheduler.getNowNanos()) + keyCount * lookupNanos;
+        return lookupEndNanos - scheduler.getNowNanos();
     }
 
     /** Returns whether losing another node's disk now would make two lost disks. */

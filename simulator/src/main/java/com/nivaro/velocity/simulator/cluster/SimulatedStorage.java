@@ -133,7 +133,7 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
                 cluster.countEvent("outbox_block_reads");
             }
             List<byte @Nullable []> values = files.store.readRecords(keys);
-            return () -> callback.accept(values);
+            return delayCompletion(disk.reserveLookup(keys.size()), () -> callback.accept(values));
         });
     }
 
@@ -236,6 +236,12 @@ final class SimulatedStorage implements PartitionStorage, LogStorage {
             store.cancelFault();
             return completion;
         });
+    }
+
+    private Runnable delayCompletion(long delayNanos, Runnable completion) {
+        return delayNanos == 0
+                ? completion
+                : () -> cluster.getScheduler().schedule(delayNanos, () -> shard.submitInput(_ -> completion.run()));
     }
 
     private boolean drawFailure() {

@@ -1,0 +1,38 @@
+package com.nivaro.velocity.engine.host;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nivaro.velocity.processor.schema.Schema;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+class SlowCheckpointTest {
+    private final ShardGroup group = new ShardGroup(Schema.parse(
+            "streams: {charges: {fields: {card: string, note: {type: string, optional: true}}, primary_key: card}}",
+            "test"));
+
+    @AfterEach
+    void closeShards() {
+        group.shards.forEach(host -> host.shard.close());
+    }
+
+    @Test
+    void handsOverIfOnlyTheOwnersCheckpointsAreBehind() {
+        group.receiver.areCheckpointsStalled = true;
+        assertThatThrownBy(this::appendLargeEvents).hasMessageContaining("checkpoints are behind");
+        group.runTicks(500);
+        assertThat(group.shards)
+                .filteredOn(host -> host.shard.ownsPartitions())
+                .hasSize(1)
+                .doesNotContain(group.receiver);
+    }
+
+    private void appendLargeEvents() {
+        String note = "x".repeat(15_000);
+        for (int index = 0; index < 30_000; index++) {
+            group.sendAppend("e" + index, note);
+            group.awaitAnswers(1);
+        }
+    }
+}
