@@ -64,6 +64,29 @@ class MoveScenariosTest {
     }
 
     @Test
+    void verifiesARestartThroughAVoterThatHasMissedItsPromotion() {
+        try (Scenario scenario = createScenario()) {
+            scenario.cluster.getMetadata().moveReplica(0, 6);
+            runAtJointConfiguration(scenario, scenario.cluster.getNode(6)::kill);
+            scenario.simulation.waitUntil(
+                    "node 3 has deleted its replica",
+                    () -> scenario.cluster.getNode(3).getReplicaStatuses().stream()
+                            .noneMatch(replica -> replica.partition() == 0));
+            scenario.network.isolateNode(6);
+            List.of(1, 2).forEach(nodeId -> scenario.cluster.getNode(nodeId).kill());
+            List.of(2, 6).forEach(nodeId -> scenario.cluster.getNode(nodeId).start());
+            scenario.runForMillis(1_000);
+            assertThat(scenario.cluster.getNode(6).getReplicaStatuses())
+                    .singleElement()
+                    .matches(replica -> replica.role().equals("learner"));
+            scenario.network.healNode(6);
+
+            assertThat(scenario.append(scenario.createCharge(100)).values()).contains(100L);
+            scenario.cluster.getNode(1).start();
+        }
+    }
+
+    @Test
     void copiesTheCheckpointFromTheReplicaInTheSameZone() {
         try (Scenario scenario = createScenario()) {
             scenario.append(scenario.createCharge(100));

@@ -70,6 +70,16 @@ public final class GenerationExchange {
         return !vouchingPeerIds.isEmpty();
     }
 
+    /**
+     * Lets a verified voter vouch although its log may lack its own promotion. It takes itself for a learner until an
+     * owner is elected, and it has stored the same generations as if it had that entry.
+     */
+    void addLaggingVoter(int peerId) {
+        if (echoesByPeer.containsKey(peerId)) {
+            vouchingPeerIds.add(peerId);
+        }
+    }
+
     public boolean isSuspect() {
         GenerationState state = context.getGenerations();
         return state != null && state.isSuspect();

@@ -79,6 +79,11 @@ public final class Verification {
             // Once verified, a rebuilt replica would vouch for any disk of that peer.
             return;
         }
+        if (response.hasFlag(VerifyResponse.VERIFIED)
+                && context.getConfiguration().getMask(peerId) != 0
+                && log.getLastPosition().isAfter(response.last())) {
+            generations.addLaggingVoter(peerId);
+        }
         if (!context.getHardState().isLost()
                 && (response.hasFlag(VerifyResponse.CERTIFIED) || resumesSuspension(peerId, response))) {
             isProven = true;
