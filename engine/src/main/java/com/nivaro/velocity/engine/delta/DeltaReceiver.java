@@ -111,7 +111,8 @@ final class DeltaReceiver {
         if (source >= loggedSequences.length) {
             throw new MalformedDataException("source partition=%s does not exist".formatted(source));
         }
-        if (!canLog() || !tryLogStagedRuns(nowNanos)) {
+        // A skip waits for the source's revision too, because its mark covers only the columns that exist here.
+        if (header.schemaVersion() > state.getSchema().getRevision() || !canLog() || !tryLogStagedRuns(nowNanos)) {
             return;
         }
         long previousSequence = loggedSequences[source];
@@ -122,9 +123,7 @@ final class DeltaReceiver {
             log.addInternalCommand(entry -> state.writeSkipCommand(source, trimmedSequence, entry), nowNanos);
             loggedSequences[source] = trimmedSequence;
         }
-        if (header.previousSequence() <= loggedSequences[source]
-                && header.lastSequence() > loggedSequences[source]
-                && header.schemaVersion() <= state.getSchema().getRevision()) {
+        if (header.previousSequence() <= loggedSequences[source] && header.lastSequence() > loggedSequences[source]) {
             log.addInternalCommand(entry -> state.writeDeliverCommand(batch, entry), nowNanos);
             loggedSequences[source] = header.lastSequence();
         }

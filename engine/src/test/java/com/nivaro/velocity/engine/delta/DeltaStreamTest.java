@@ -7,6 +7,8 @@ import com.nivaro.velocity.engine.host.TestStates;
 import com.nivaro.velocity.processor.PartitionState;
 import com.nivaro.velocity.processor.delta.DeltaBatchHeader;
 import com.nivaro.velocity.processor.delta.DeltaRun;
+import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.upgrade.FeatureGate;
@@ -118,6 +120,29 @@ class DeltaStreamTest {
 
         receiver.receiveBatch(5, new ByteReader(batch), FeatureGate.FIRST_LEVEL, 0);
         assertThat(destination.getDeliveredSequence(0)).isEqualTo(5);
+    }
+
+    /** A mark covers only the aggregates that the destination has when it applies it. */
+    @Test
+    void marksAndSkipsTrimmedDeltasOnlyAtTheRevisionOfTheirSource() {
+        Schema nextSchema = TestStates.SCHEMA.parseSuccessor(
+                new SchemaSource(
+                        TestStates.SCHEMA_TEXT.replace(
+                                "merchant: {", "merchant: {count_1h: {function: count, window: 1h}, "),
+                        false),
+                "test");
+        TestStates.applyCommand(source, entry -> source.writeSchemaCommand(nextSchema, entry));
+        byte[] batch = createNextBatch();
+
+        receiver.receiveBatch(2, new ByteReader(batch), level -> true, 0);
+        assertThat(destination.getOffset()).isZero();
+
+        TestStates.applyCommand(destination, entry -> destination.writeSchemaCommand(nextSchema, entry));
+        receiver.receiveBatch(2, new ByteReader(batch), level -> true, 0);
+        assertThat(destination.getOffset())
+                .as("the schema, the mark and the skip")
+                .isEqualTo(3);
+        assertThat(destination.getDeliveredSequence(0)).isEqualTo(2);
     }
 
     private static ByteReader skipHeader(ByteReader batch) {
