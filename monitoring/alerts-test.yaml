@@ -41,6 +41,7 @@ tests:
       - {series: 'velocity_schema_defects{instance="n1"}', values: 0x40 1x70}
       - {series: 'velocity_credentials_digest{instance="n1"}', values: 7x40 8x70}
       - {series: 'velocity_credentials_digest{instance="n2"}', values: 7x40 7x70}
+      - {series: 'velocity_security_files_rejected{instance="n1"}', values: 0x40 1x70}
       - {series: 'velocity_peer_refused{instance="n1"}', values: 0x40 1x70}
     promql_expr_test:
       - expr: ALERTS{alertstate="firing"}
@@ -73,6 +74,7 @@ tests:
           - {labels: '{alertname="VelocityCertificateExpiring"}', value: 1}
           - {labels: '{alertname="VelocityPeerRefused"}', value: 1}
           - {labels: '{alertname="VelocityCredentialsDiffer"}', value: 1}
+          - {labels: '{alertname="VelocitySecurityFilesRejected"}', value: 1}
           - {labels: '{alertname="VelocitySchemaDefect"}', value: 1}
   # One connector rejects a record at its start, and another after 40 minutes.
   - interval: 1m

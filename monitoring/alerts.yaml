@@ -149,6 +149,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "The nodes accept different credentials, so a revoked one may still work. `velocity status` names them."
+      - alert: VelocitySecurityFilesRejected
+        expr: velocity_security_files_rejected > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} has rejected its credentials file or its TLS files, so a revocation may have no effect."
       - alert: VelocitySchemaDefect
         expr: max(velocity_schema_defects) > 0
         labels: {severity: warning}

@@ -209,10 +209,12 @@ final class TlsTest {
         assertThat(Polling.waitUntil(TIMEOUT, () -> readLog(1).contains("the key does not belong to the certificate")))
                 .isTrue();
         assertThat(getPresentedCertificate()).isEqualTo(original);
+        assertThat(Polling.waitUntil(TIMEOUT, TlsTest::reportsRejectedFiles)).isTrue();
 
         Files.copy(authority.getKeyFile(RENEWED_NAME), authority.getKeyFile(NODE_HOST), REPLACE_EXISTING);
         assertThat(Polling.waitUntil(TIMEOUT, () -> !getPresentedCertificate().equals(original)))
                 .isTrue();
+        assertThat(Polling.waitUntil(TIMEOUT, () -> !reportsRejectedFiles())).isTrue();
     }
 
     @Test
@@ -220,6 +222,13 @@ final class TlsTest {
         assertFilesRefused(authority, OTHER_HOST_NAME, "lacks the subject alternative name 127.0.0.1");
         assertFilesRefused(foreignAuthority, NODE_HOST, "PKIX path");
         assertFilesRefused(authority, "absent", "NoSuchFileException");
+    }
+
+    private static boolean reportsRejectedFiles() {
+        try (VelocityClient client = buildClient(cluster.getServers(), cluster.createClientTls(), TIMEOUT)) {
+            return client.getStatus().problems().stream()
+                    .anyMatch(problem -> problem.contains("its tls files are invalid"));
+        }
     }
 
     private static void serveHandshakes(ServerSocket listener) {

@@ -18,8 +18,20 @@ public final class SecurityProblems {
     /** Present while TLS fails between the node and this one. */
     public static final String UNTRUSTED_NODE_ID = "untrusted_node_id";
 
-    /** Equal on nodes that accept the same credentials with the same roles. Absent without a credentials file. */
+    /** Equal on nodes that accept the same credentials with the same roles. Absent on a node of an earlier release. */
     public static final String CREDENTIALS_DIGEST = "credentials_digest";
+
+    /** The {@link #CREDENTIALS_DIGEST} of a node without a credentials file. */
+    public static final long UNAUTHENTICATED_DIGEST = 0;
+
+    /** Present while the node keeps its previous credentials, because their file cannot be read. */
+    public static final String CREDENTIALS_UNREADABLE = "credentials_unreadable";
+
+    /** Present while the node keeps its previous credentials, because their file has an invalid line. */
+    public static final String CREDENTIALS_MALFORMED = "credentials_malformed";
+
+    /** Present while the node keeps its previous certificate, key and CAs, because their files are invalid. */
+    public static final String TLS_FILES_REJECTED = "tls_files_rejected";
 
     private static final long EXPIRY_WARNING_DAYS = 30;
 
@@ -47,7 +59,24 @@ public final class SecurityProblems {
                             + " certificate must be valid, and have the node's host as a subject alternative name")
                     .formatted(nodeId, counters.get(UNTRUSTED_NODE_ID)));
         }
+        if (counters.containsKey(TLS_FILES_REJECTED)) {
+            problems.add(
+                    ("node %s: its tls files are invalid or unreadable, so it still uses the previous certificate and"
+                                    + " trusts the previous CAs; its log has the cause")
+                            .formatted(nodeId));
+        }
+        if (hasRejectedCredentials(counters)) {
+            problems.add(("node %s: its credentials_file is %s, so it still accepts the previous credentials, also"
+                            + " revoked ones; its log has the cause")
+                    .formatted(
+                            nodeId,
+                            counters.containsKey(CREDENTIALS_MALFORMED) ? "malformed" : "missing or unreadable"));
+        }
         return problems;
+    }
+
+    public static boolean hasRejectedCredentials(Map<String, Long> counters) {
+        return counters.containsKey(CREDENTIALS_MALFORMED) || counters.containsKey(CREDENTIALS_UNREADABLE);
     }
 
     /** Returns a problem if a credential works on some nodes and not on others. */
@@ -61,11 +90,20 @@ public final class SecurityProblems {
                         .add(nodeId);
             }
         });
-        return nodeIdsByDigest.size() < 2
-                ? List.of()
-                : List.of("the credentials differ between %s; copy the current credentials_file to every node"
-                        .formatted(nodeIdsByDigest.values().stream()
-                                .map(nodeIds -> "nodes " + nodeIds)
-                                .collect(Collectors.joining(" and "))));
+        List<String> problems = new ArrayList<>();
+        List<Integer> unauthenticatedNodeIds = nodeIdsByDigest.remove(UNAUTHENTICATED_DIGEST);
+        if (unauthenticatedNodeIds != null && !nodeIdsByDigest.isEmpty()) {
+            problems.add(
+                    ("nodes %s have no credentials_file, unlike the others, and accept every caller, also with a revoked"
+                                    + " credential; set it there and restart them")
+                            .formatted(unauthenticatedNodeIds));
+        }
+        if (nodeIdsByDigest.size() > 1) {
+            problems.add("the credentials differ between %s; copy the current credentials_file to every node"
+                    .formatted(nodeIdsByDigest.values().stream()
+                            .map(nodeIds -> "nodes " + nodeIds)
+                            .collect(Collectors.joining(" and "))));
+        }
+        return problems;
     }
 }

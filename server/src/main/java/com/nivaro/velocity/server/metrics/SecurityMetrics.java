@@ -14,6 +14,9 @@ record SecurityMetrics(NetworkContext context) {
             counters.put(
                     SecurityProblems.CERTIFICATE_REMAINING_SECONDS,
                     context.tls().getRemainingValidity().toSeconds());
+            if (context.tls().hasRejectedFiles()) {
+                counters.put(SecurityProblems.TLS_FILES_REJECTED, 1L);
+            }
         }
     }
 
@@ -29,6 +32,13 @@ record SecurityMetrics(NetworkContext context) {
                 "velocity_credentials_digest",
                 "Equal on nodes that accept the same credentials with the same roles; 0 without credentials_file.",
                 counters.getOrDefault(SecurityProblems.CREDENTIALS_DIGEST, 0L));
+        builder.addGauge(
+                "velocity_security_files_rejected",
+                "1 while the node keeps its previous credentials or certificates, because their files are invalid.",
+                SecurityProblems.hasRejectedCredentials(counters)
+                                || counters.containsKey(SecurityProblems.TLS_FILES_REJECTED)
+                        ? 1
+                        : 0);
         builder.addGauge(
                 "velocity_peer_refused",
                 "1 while TLS with another node fails, or a second process claims its id.",

@@ -1,5 +1,6 @@
 package com.nivaro.velocity.server.security;
 
+import com.nivaro.velocity.client.admin.SecurityProblems;
 import com.nivaro.velocity.protocol.codec.Hashes;
 import com.nivaro.velocity.server.config.ConfigException;
 import java.io.IOException;
@@ -27,6 +28,9 @@ final class CredentialStore {
     private volatile Map<String, Principal> principalsByHash = Map.of();
     private volatile long digest;
 
+    /** The counter that names why the file has not been adopted, or null. */
+    private volatile @Nullable String rejectionCounter;
+
     /** Also those of the credentials that this process has seen removed, so that their refusals can be attributed. */
     private final Map<String, String> namesByHash = new ConcurrentHashMap<>();
 
@@ -49,9 +53,12 @@ final class CredentialStore {
         return namesByHash.get(hash);
     }
 
-    /** Returns 48 bits, which a metric holds exactly, that depend on the credentials and their roles, but not their order. */
-    long getDigest() {
-        return digest;
+    void addCounters(Map<String, Long> counters) {
+        counters.put(SecurityProblems.CREDENTIALS_DIGEST, digest);
+        String rejection = rejectionCounter;
+        if (rejection != null) {
+            counters.put(rejection, 1L);
+        }
     }
 
     /** Adopts a change once two calls in a row have read it, so that a half-written file revokes nothing. */
@@ -63,8 +70,14 @@ final class CredentialStore {
             if (isStable && !text.equals(adoptedText)) {
                 adoptText(text);
             }
+            if (text.equals(adoptedText)) {
+                rejectionCounter = null;
+            }
             lastFailure = "";
         } catch (ConfigException failure) {
+            rejectionCounter = failure.getCause() instanceof IOException
+                    ? SecurityProblems.CREDENTIALS_UNREADABLE
+                    : SecurityProblems.CREDENTIALS_MALFORMED;
             String message = String.valueOf(failure.getMessage());
             if (!message.equals(lastFailure)) {
                 LOGGER.warn("keeping the previous credentials: {}", message);
@@ -93,6 +106,7 @@ final class CredentialStore {
         LOGGER.info("using {} credentials from {}", latest.size(), file);
     }
 
+    /** Returns 48 bits, which a metric holds exactly, that depend on the credentials and their roles, but not their order. */
     private static long computeDigest(Map<String, Principal> principals) {
         StringBuilder text = new StringBuilder();
         new TreeMap<>(principals)

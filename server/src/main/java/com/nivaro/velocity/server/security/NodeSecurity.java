@@ -103,10 +103,12 @@ public final class NodeSecurity implements AutoCloseable {
                         .toList();
     }
 
-    /** Adds the counter with which the nodes' credentials are compared. */
+    /** Adds the counters with which the nodes' credentials are compared with each other and with their files. */
     public void addCounters(Map<String, Long> counters) {
-        if (credentials != null) {
-            counters.put(SecurityProblems.CREDENTIALS_DIGEST, credentials.getDigest());
+        if (credentials == null) {
+            counters.put(SecurityProblems.CREDENTIALS_DIGEST, SecurityProblems.UNAUTHENTICATED_DIGEST);
+        } else {
+            credentials.addCounters(counters);
         }
     }
 

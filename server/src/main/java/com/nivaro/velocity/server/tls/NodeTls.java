@@ -40,7 +40,7 @@ public final class NodeTls implements ClientTls, AutoCloseable {
     private final String host;
     private final EventLoopGroup handshakeGroup;
     private TlsContexts.Contents contents;
-    private String lastReloadFailure = "";
+    private volatile String lastReloadFailure = "";
     private volatile TlsContexts contexts;
 
     /** Throws {@link ConfigException} unless {@code files} identify a node on {@code host}. */
@@ -71,6 +71,11 @@ public final class NodeTls implements ClientTls, AutoCloseable {
             }
             lastReloadFailure = message;
         }
+    }
+
+    /** Returns whether the last {@link #reloadFiles} has kept the previous files. */
+    public boolean hasRejectedFiles() {
+        return !lastReloadFailure.isEmpty();
     }
 
     /** Returns the time until the certificate in use, or one that it depends on, expires. */
