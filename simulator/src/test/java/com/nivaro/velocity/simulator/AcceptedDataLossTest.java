@@ -72,6 +72,25 @@ class AcceptedDataLossTest {
         assertThat(isIncomplete(false, 1)).isFalse();
     }
 
+    @Test
+    void acceptsAKeptTokenOnASecondaryKeyOnceTheUpgradeIsFinalized() {
+        Position keptPosition = appendCharges(0, 1, 2);
+        scenario.network.cutLink(1, LAGGING_NODE_ID);
+        Position lostPosition = appendCharges(0, 2, 5);
+        loseDisks();
+        acceptDataLoss(1);
+        assertTokenIsRefused(lostPosition);
+        scenario.runForMillis(10_000);
+
+        cluster.getFeatureActivation().activateSecondLevel();
+        scenario.runForMillis(300);
+        for (SimulatedNode node : cluster.getNodes()) {
+            assertThat(readCount(true, 1, new Bounds(0, List.of(keptPosition)), node.getId()))
+                    .isEqualTo(2);
+        }
+        assertTokenIsRefused(lostPosition);
+    }
+
     /** No replica remembers the timeline of the first recovery, so the second has the same number. */
     @Test
     void refusesATokenOfAForgottenTimelineAfterEveryDiskIsRolledBackAgain() {

@@ -8,6 +8,7 @@ import com.nivaro.velocity.processor.delta.RunEntry;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -33,7 +34,7 @@ final class DeltaSubscriber {
     private final ByteReader encodedRun = new ByteReader();
     private final DeltaRun run = new DeltaRun();
 
-    /** The sources whose statements have had a gap since their last summary. */
+    /** The sources whose statements have had a gap since their last summary, or whose lost offsets it lacked. */
     private final BitSet summarySources = new BitSet();
 
     /** The sources of which a statement has been recorded for the current {@link #id}. */
@@ -167,6 +168,9 @@ final class DeltaSubscriber {
         }
         nextRenewalNanos = round + RENEWAL_INTERVAL_NANOS;
         suppliers.selectSuppliers(round);
+        if (context.host().getFeatureGate().isLevelActive(FeatureRange.SECOND_LEVEL)) {
+            summarySources.or(proofs.getSourcesWithUnknownLoss());
+        }
         BitSet partitions = new BitSet();
         BitSet ownedPartitions = new BitSet();
         for (DeltaDestination destination : destinations) {

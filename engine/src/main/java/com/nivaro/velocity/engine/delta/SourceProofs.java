@@ -4,6 +4,7 @@ import com.nivaro.velocity.engine.context.Instants;
 import com.nivaro.velocity.protocol.LostOffsets;
 import com.nivaro.velocity.protocol.Timelines;
 import java.util.Arrays;
+import java.util.BitSet;
 
 /**
  * What a shard knows about every source, for all its destinations together: through which offset it has the notices of
@@ -18,6 +19,9 @@ public final class SourceProofs {
 
     /** By source, as of its last summary. */
     private final LostOffsets[] lostOffsets;
+
+    /** The sources whose last summary showed a loss without naming its offsets, as at the first feature level. */
+    private final BitSet sourcesWithUnknownLoss = new BitSet();
 
     private long lastRound;
     private long commonRound = Instants.NEVER;
@@ -63,6 +67,10 @@ public final class SourceProofs {
         return lostOffsets[source];
     }
 
+    BitSet getSourcesWithUnknownLoss() {
+        return sourcesWithUnknownLoss;
+    }
+
     int getSourceCount() {
         return provenRounds.length;
     }
@@ -98,6 +106,10 @@ public final class SourceProofs {
             lostOffsets[source] = statement.lostOffsets != null
                     ? statement.lostOffsets
                     : LostOffsets.assumeAllLost(statement.endOffset);
+            sourcesWithUnknownLoss.set(
+                    source,
+                    statement.lostOffsets == null
+                            && !lostOffsets[source].ranges().isEmpty());
         }
         if (statement.endOffset > announcedOffsets[source]) {
             announcedOffsets[source] = statement.endOffset;

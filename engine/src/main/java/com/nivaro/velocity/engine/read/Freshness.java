@@ -34,7 +34,7 @@ public interface Freshness {
             if (hasLostPosition(bounds.partitions()[index], bounds.offsets()[index])) {
                 return new VelocityException(
                         ErrorCode.INVALID_TOKEN,
-                        "the token names offset=%s of partition=%s, which was given up by `velocity node accept-data-loss`; read without it"
+                        "the token names offset=%s of partition=%s, which is not known to have survived `velocity node accept-data-loss`; read without it"
                                 .formatted(bounds.offsets()[index], bounds.partitions()[index]));
             }
         }
