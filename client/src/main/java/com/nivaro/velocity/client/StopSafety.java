@@ -14,8 +14,8 @@ import java.util.stream.Collectors;
 
 /**
  * Defines when the nodes that remain after a stop can serve: their replicas are current, none is stopping or short of
- * disk or memory, they get each other's messages, and their clocks agree. A cluster is healthy only if that holds for
- * the stop of each zone. Applications do not use this class.
+ * disk or memory, their disks sync, they get each other's messages, and their clocks agree. A cluster is healthy only if
+ * that holds for the stop of each zone. Applications do not use this class.
  */
 public final class StopSafety {
     private final ClusterLayout layout;

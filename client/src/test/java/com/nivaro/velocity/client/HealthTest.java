@@ -27,6 +27,7 @@ class HealthTest extends FakeClusterFixture {
     @CsvSource({
         "is_stopping, 1, is stopping",
         "is_short_of_disk, 1, free disk",
+        "is_disk_stalled, 1, cannot sync",
         "is_short_of_memory, 1, memory_budget",
         "clock_offset_ms, -60000, clock",
         "unreachable_node_2, 1, no input from node 2"

@@ -34,6 +34,7 @@ import com.nivaro.velocity.server.shard.ShardRouter;
 import com.nivaro.velocity.server.shard.ShardThread;
 import com.nivaro.velocity.server.storage.BackgroundScrub;
 import com.nivaro.velocity.server.storage.CheckpointTransfers;
+import com.nivaro.velocity.server.storage.DiskProbe;
 import com.nivaro.velocity.server.storage.FilterLoader;
 import com.nivaro.velocity.server.storage.MetadataFile;
 import com.nivaro.velocity.server.storage.NodeRecovery;
@@ -193,6 +194,7 @@ public final class Node implements AutoCloseable {
         MetadataThread metadata = new MetadataThread(
                 context, log, new MetadataFile(directory.getMetadataFile()), shards, monitor::getDiskReport);
         monitor.addCounterSource(metadata::addCounters);
+        monitor.addCounterSource(register(new DiskProbe(directory.getProbeFile()))::addCounters);
         rebootPreparations.add(metadata::prepareReboot);
         monitor.addCounterSource(counters -> counters.put("is_unready", gateway != null && isServing() ? 0L : 1L));
         monitor.addCounterSource(counters -> counters.put(NodeConditions.IS_STOPPING, isStopping ? 1L : 0L));

@@ -4,6 +4,7 @@ import static com.nivaro.velocity.server.InProcessCluster.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nivaro.velocity.client.ClusterStatus;
+import com.nivaro.velocity.client.StopSafety;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.NodeAddress;
@@ -11,7 +12,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -66,6 +71,33 @@ final class NodeConditionsTest {
         }
         InProcessCluster.NODE_IDS.forEach(cluster::stopNode);
         waitUntil("node 4 is not ready", () -> !isReady(4));
+    }
+
+    /** Opening a FIFO that has no reader blocks, as does a write to a disk that hangs. */
+    @Test
+    void reportsADiskThatHangsWhileTheClusterIsIdle() throws Exception {
+        cluster.startAllNodes();
+        try (VelocityClient client = cluster.connectClient()) {
+            waitUntil("the cluster is healthy", () -> client.getStatus().isHealthy());
+            Path probeFile = cluster.getConfigFile(2).resolveSibling("data-2/probe");
+            Path fifo = probeFile.resolveSibling("fifo");
+            assertThat(DiskFailureTest.runProgram("mkfifo", fifo.toString())).isTrue();
+            Files.move(fifo, probeFile, StandardCopyOption.ATOMIC_MOVE);
+            try {
+                waitForProblem(client, "node 2 cannot sync");
+                assertThat(findObstacles(client, 3)).isNotEmpty();
+                waitUntil("node 2 can stop", () -> findObstacles(client, 2).isEmpty());
+            } finally {
+                try (var _ = FileChannel.open(probeFile, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                    Files.delete(probeFile);
+                }
+            }
+            waitUntil("the cluster is healthy again", () -> client.getStatus().isHealthy());
+        }
+    }
+
+    private static List<String> findObstacles(VelocityClient client, int nodeId) {
+        return new StopSafety(client.getLayout(), client.getStatus()).findObstacles(List.of(nodeId));
     }
 
     private static void waitForProblem(VelocityClient client, String text) {

@@ -9,6 +9,9 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
     /** 1 from the signal on, also while the node still serves. */
     public static final String IS_STOPPING = "is_stopping";
 
+    /** 1 while the periodic probe of the disk has been waiting or failing for more than 1 s. */
+    public static final String IS_DISK_STALLED = "is_disk_stalled";
+
     public static final String IS_SHORT_OF_DISK = "is_short_of_disk";
     public static final String IS_SHORT_OF_MEMORY = "is_short_of_memory";
 
@@ -26,6 +29,9 @@ public record NodeConditions(int nodeId, Map<String, Long> counters) {
         List<String> problems = new ArrayList<>();
         if (getCounter(IS_STOPPING) > 0) {
             problems.add("node %s is stopping".formatted(nodeId));
+        }
+        if (getCounter(IS_DISK_STALLED) > 0) {
+            problems.add("node %s cannot sync a write to its disk within 1 s; check the disk".formatted(nodeId));
         }
         if (getCounter(IS_SHORT_OF_DISK) > 0) {
             problems.add("node %s is short of free disk, and refuses writes as an owner".formatted(nodeId));

@@ -66,6 +66,10 @@ public final class DataDirectory implements AutoCloseable {
         return path.resolve("metadata");
     }
 
+    public Path getProbeFile() {
+        return path.resolve("probe");
+    }
+
     public Path getStateDirectory() {
         return path.resolve("state");
     }
