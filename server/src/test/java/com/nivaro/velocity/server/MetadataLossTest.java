@@ -3,6 +3,8 @@ package com.nivaro.velocity.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nivaro.velocity.client.AppendOptions;
+import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.client.ReadOptions;
 import com.nivaro.velocity.client.VelocityClient;
@@ -17,9 +19,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -175,6 +180,40 @@ final class MetadataLossTest {
                 }
             }
         }
+    }
+
+    @Test
+    void executesTheWritesThatWaitForAnEmptyPartitionUnderTheNewestSchema() throws IOException {
+        applySchema(
+                1,
+                firstText.replaceFirst(
+                        Pattern.quote(COUNT), COUNT + "        largest: {function: max, field: amount, window: 5m}\n"));
+        cluster.stopAllNodes();
+        for (int nodeId : InProcessCluster.NODE_IDS) {
+            cluster.deleteData(nodeId, "wal");
+            cluster.deleteData(nodeId, "state");
+            cluster.startNode(nodeId);
+        }
+        CompletableFuture<Void> recovery = CompletableFuture.runAsync(() -> cluster.acceptDataLoss(client));
+        List<CompletableFuture<AppendResult>> appends = new ArrayList<>();
+        // Some of these reach a new owner before it has committed its first entry.
+        while (appends.isEmpty() || (!recovery.isDone() && appends.size() < 3000)) {
+            appends.add(client.appendAsync(
+                    STREAM,
+                    Event.withId("charge")
+                            .with("card", "card-" + appends.size())
+                            .with("merchant", "merchant")
+                            .with("amount", 1),
+                    AppendOptions.DEFAULTS.withTimeout(Duration.ofMinutes(1))));
+            LockSupport.parkNanos(500_000);
+        }
+        recovery.join();
+        assertThat(appends.stream()
+                        .map(CompletableFuture::join)
+                        .filter(result -> !result.aggregates().getValues().containsKey("largest"))
+                        .count())
+                .as("appends that were executed under schema version 1")
+                .isZero();
     }
 
     /** Returns once the client and every partition have the version. */

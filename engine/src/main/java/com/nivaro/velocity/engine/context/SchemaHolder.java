@@ -46,7 +46,12 @@ public final class SchemaHolder {
 
     /** Returns the version that the owner of {@code state} should log now, or null. */
     public @Nullable Schema findDueSchema(PartitionState state, long nowNanos) {
-        return isAheadOf(state) && (appliedRevision == revision || nowNanos >= loggingNanos) ? schema : null;
+        return appliedRevision == revision || nowNanos >= loggingNanos ? findNewerSchema(state) : null;
+    }
+
+    /** Returns the newest version if {@code state} has not applied it, or null. */
+    public @Nullable Schema findNewerSchema(PartitionState state) {
+        return isAheadOf(state) ? schema : null;
     }
 
     /** Makes a refusal retryable if the client may be using a version that {@code state} has not applied yet. */

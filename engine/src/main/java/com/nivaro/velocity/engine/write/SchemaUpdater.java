@@ -20,6 +20,8 @@ final class SchemaUpdater {
         this.schemas = schemas;
         this.state = state;
         this.proposer = proposer;
+        // After accepted data loss, the state's version can be one that was replaced long ago.
+        target = schemas.findNewerSchema(state);
     }
 
     boolean isChangingSchema() {
