@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Appends, and reads of aggregates and stored events. */
@@ -30,7 +31,8 @@ final class EventCalls {
 
     private EventCalls() {}
 
-    static CompletableFuture<AppendResult> append(Call call, String streamName, Event event, AppendOptions options) {
+    static CompletableFuture<AppendResult> append(
+            Call call, String streamName, Event event, AppendOptions options, Predicate<Object> admission) {
         List<String> include = options.include();
         ClusterMetadata cluster = call.cluster();
         StreamCodec stream = cluster.getStream(streamName);
@@ -81,7 +83,8 @@ final class EventCalls {
                 });
         return include.isEmpty()
                 ? appended
-                : appended.thenCompose(result -> IncludedKeys.readKeys(call, stream, event, options, result));
+                : appended.thenCompose(
+                        result -> IncludedKeys.readKeys(call, stream, event, options, result, admission));
     }
 
     static CompletableFuture<ReadResult> readAggregates(

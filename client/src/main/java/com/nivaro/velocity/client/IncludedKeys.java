@@ -3,24 +3,34 @@ package com.nivaro.velocity.client;
 import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.FutureResults;
 import com.nivaro.velocity.client.internal.codec.StreamCodec;
+import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Reads the keys of {@link AppendOptions#include}. The event is durable by then, so no failure may fail the call. */
 final class IncludedKeys {
     private IncludedKeys() {}
 
-    /** Returns {@code result} with each included key, or with its name among the missing ones. */
+    /**
+     * Returns {@code result} with each included key, or with its name among the missing ones. An answer is held
+     * while other reads are pending only if {@code admission} accepts it.
+     */
     static CompletableFuture<AppendResult> readKeys(
-            Call call, StreamCodec stream, Event event, AppendOptions options, AppendResult result) {
+            Call call,
+            StreamCodec stream,
+            Event event,
+            AppendOptions options,
+            AppendResult result,
+            Predicate<Object> admission) {
         List<String> keyNames = options.include().stream().distinct().toList();
         Map<String, CompletableFuture<ReadResult>> reads = new LinkedHashMap<>();
         // The replay of a first answer has only stored values, and a new read would reflect this and later events.
-        if (!(options.excludeCurrent() && result.isDuplicate())) {
+        if (!(options.excludeCurrent() && result.isDuplicate()) && admission.test(result)) {
             ReadOptions readOptions = ReadOptions.DEFAULTS
                     .withMaxStalenessMillis(ReadOptions.UNLIMITED_STALENESS_MILLIS)
                     .withMinPosition(result.getToken());
@@ -28,7 +38,10 @@ final class IncludedKeys {
                 try {
                     String keyValue = stream.findKeyValue(stream.getKeyIndex(keyName), event.getFields());
                     if (keyValue != null) {
-                        reads.put(keyName, EventCalls.readAggregates(call, stream, keyName, keyValue, readOptions));
+                        reads.put(
+                                keyName,
+                                EventCalls.readAggregates(call, stream, keyName, keyValue, readOptions)
+                                        .thenApply(answer -> requireAdmission(admission, answer)));
                     }
                 } catch (VelocityException invalidKey) {
                     // A key that was added to a live schema does not limit the event's value, which then is no key.
@@ -37,6 +50,13 @@ final class IncludedKeys {
             }
         }
         return FutureResults.whenAllDone(reads.values(), () -> addAnswers(result, keyNames, reads));
+    }
+
+    private static ReadResult requireAdmission(Predicate<Object> admission, ReadResult answer) {
+        if (!admission.test(answer)) {
+            throw new VelocityException(ErrorCode.OVERLOADED, "no memory is available for an included key");
+        }
+        return answer;
     }
 
     private static AppendResult addAnswers(

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.internal.call.Call;
 import com.nivaro.velocity.client.internal.call.Submitter;
 import com.nivaro.velocity.client.internal.codec.ClusterMetadata;
 import com.nivaro.velocity.client.internal.codec.ReadHeader;
+import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.client.internal.routing.PartitionRoute;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
@@ -14,12 +15,14 @@ import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * Hashes and routes {@link UnroutedRequest}s inside a node, through a client that has every hash key. Applications do not
  * use it. Thread-safe.
  */
 public final class RequestRouter {
+    private final VelocityClient client;
     private final Submitter submitter;
 
     /**
@@ -31,6 +34,7 @@ public final class RequestRouter {
     public record RoutedAnswer(ByteWriter body, long schemaVersion) {}
 
     public RequestRouter(VelocityClient client) {
+        this.client = client;
         submitter = client.getSubmitter();
     }
 
@@ -72,6 +76,27 @@ public final class RequestRouter {
                 ReadBounds.hasMinPosition(request.getBody()),
                 request.readsSecondaryKey());
         return call.submitEncodedRead(type, partition, request.getBody(), readClass, pinnedNodeId, decoder);
+    }
+
+    /**
+     * As {@link VelocityClient#appendAsync}. {@code admission} gets each answer that would be held while included keys are
+     * read; if it refuses one, the keys that depend on it are missing.
+     */
+    public CompletableFuture<AppendResult> appendEvent(
+            String stream, Event event, AppendOptions options, Predicate<Object> admission) {
+        return client.appendAsync(stream, event, options, admission);
+    }
+
+    /** Returns the partition that a read of the key needs. Throws {@link VelocityException} if that is unknown. */
+    public int findPartition(String streamName, String keyName, String keyValue) {
+        ClusterMetadata cluster = submitter.getMetadata();
+        if (cluster == null) {
+            throw new VelocityException(ErrorCode.NO_QUORUM, "the node has not loaded the schema yet");
+        }
+        StreamCodec stream = cluster.getStream(streamName);
+        ByteWriter encodedKey = new ByteWriter();
+        stream.writeKeyValue(encodedKey, stream.getKeyIndex(keyName), keyValue);
+        return cluster.findPartition(encodedKey, 0);
     }
 
     /** The last byte of the answer says whether the binding is new, as it also is if a lost attempt has created it. */

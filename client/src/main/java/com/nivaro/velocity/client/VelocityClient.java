@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -61,11 +62,16 @@ public final class VelocityClient implements AutoCloseable {
 
     /** Appends {@code event} at most once, and returns its primary key's aggregates once it is durable in two zones. */
     public CompletableFuture<AppendResult> appendAsync(String stream, Event event, AppendOptions options) {
+        return appendAsync(stream, event, options, answer -> true);
+    }
+
+    CompletableFuture<AppendResult> appendAsync(
+            String stream, Event event, AppendOptions options, Predicate<Object> admission) {
         return calls.startCall(
                 "append",
                 options.timeout(),
                 /* isSingleRequest= */ options.include().isEmpty(),
-                call -> EventCalls.append(call, stream, event, options));
+                call -> EventCalls.append(call, stream, event, options, admission));
     }
 
     public AppendResult append(String stream, Event event) {

@@ -177,4 +177,29 @@ class WriteTest extends FakeClusterFixture {
         assertThat(client.append(STREAM, FakeCluster.createEvent(), options).missing())
                 .containsExactly("merchant");
     }
+
+    @Test
+    void holdsOnlyAdmittedAnswersWhileIncludedKeysAreRead() throws Exception {
+        AppendOptions options = AppendOptions.DEFAULTS.withInclude(List.of("merchant"));
+        AtomicInteger readCount = new AtomicInteger();
+        cluster.handler = request -> {
+            if (request.type() == FrameType.APPEND) {
+                request.answerAppend(1);
+            } else {
+                readCount.incrementAndGet();
+                request.answerAggregates();
+            }
+        };
+        RequestRouter router = new RequestRouter(client);
+        assertThat(router.appendEvent(STREAM, FakeCluster.createEvent(), options, answer -> false)
+                        .get()
+                        .missing())
+                .containsExactly("merchant");
+        assertThat(readCount).hasValue(0);
+        assertThat(router.appendEvent(STREAM, FakeCluster.createEvent(), options, AppendResult.class::isInstance)
+                        .get()
+                        .missing())
+                .containsExactly("merchant");
+        assertThat(readCount).hasPositiveValue();
+    }
 }

@@ -4,6 +4,7 @@ import com.nivaro.velocity.client.AppendOptions;
 import com.nivaro.velocity.client.AppendResult;
 import com.nivaro.velocity.client.DecisionRequest;
 import com.nivaro.velocity.client.ReadOptions;
+import com.nivaro.velocity.client.RequestRouter;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
@@ -32,6 +33,7 @@ final class ApiHandler {
     record MethodNotAllowed(Problem problem, String allowedMethods) {}
 
     private final VelocityClient client;
+    private final RequestRouter router;
     private final RouteAccess access;
     private final HttpMetrics metrics;
     private final Readiness readiness;
@@ -41,6 +43,7 @@ final class ApiHandler {
     ApiHandler(VelocityClient client, RouteAccess access, HttpMetrics metrics, Readiness readiness) {
         this.metrics = metrics;
         this.client = client;
+        router = new RequestRouter(client);
         this.access = access;
         this.readiness = readiness;
     }
@@ -103,7 +106,9 @@ final class ApiHandler {
                         path.get(3),
                         StrictJsonReader.parseBody(body, RequestBodies::readAppend),
                         getAppendOptions(target, 0),
-                        caller);
+                        caller,
+                        charge,
+                        HttpConnection.UNCOUNTED_BYTES);
             case APPEND_BATCH -> appendBatch(path.get(3), target, body, caller, charge);
             case READ_KEY -> client.readAsync(path.get(3), path.get(5), path.get(6), getReadOptions(target));
             case READ_KEYS -> readKeys(path.get(3), target, body, charge);
@@ -136,13 +141,21 @@ final class ApiHandler {
     }
 
     private CompletableFuture<AppendResult> append(
-            String stream, RequestBodies.Append append, AppendOptions options, Caller caller) {
+            String stream,
+            RequestBodies.Append append,
+            AppendOptions options,
+            Caller caller,
+            ResultCharge charge,
+            int uncountedBytes) {
         if (!append.include().isEmpty() || !options.include().isEmpty()) {
             try {
                 access.authorizeInclude(caller, stream);
             } catch (VelocityException refusal) {
                 return CompletableFuture.failedFuture(refusal);
             }
+            return charge.chargePartialAnswers(
+                    uncountedBytes,
+                    admission -> router.appendEvent(stream, append.event(), append.addOptions(options), admission));
         }
         return client.appendAsync(stream, append.event(), append.addOptions(options));
     }
@@ -151,7 +164,7 @@ final class ApiHandler {
             String stream, RequestTarget target, ByteWriter body, Caller caller, ResultCharge charge) {
         Batch<RequestBodies.Append> appends = new Batch<>(body, "events", RequestBodies::readAppend);
         AppendOptions options = getAppendOptions(target, appends.getSize());
-        return appends.callForEach(append -> append(stream, append, options, caller), charge);
+        return appends.callForEach(append -> append(stream, append, options, caller, charge, 0), charge);
     }
 
     private CompletableFuture<?> readKeys(String stream, RequestTarget target, ByteWriter body, ResultCharge charge) {
@@ -172,6 +185,8 @@ final class ApiHandler {
                             ? client.readAsync(stream, read.keyName(), read.keyValue(), options)
                             : client.readEventAsync(stream, read.keyName(), read.keyValue(), eventId, options);
                 },
+                // A primary key needs its own partition, and a secondary key also every other.
+                read -> List.of(read.keyName(), router.findPartition(stream, read.keyName(), read.keyValue())),
                 charge);
     }
 

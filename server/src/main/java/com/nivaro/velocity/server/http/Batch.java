@@ -3,8 +3,12 @@ package com.nivaro.velocity.server.http;
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,11 +56,24 @@ final class Batch<T> {
         return results.getResponse();
     }
 
-    /** As {@link #callForEach}, for reads, whose answers can be far larger than their requests. */
-    CompletableFuture<?> readEach(Function<T, CompletableFuture<?>> operation, ResultCharge charge) {
+    /**
+     * As {@link #callForEach}, for reads, whose answers can be far larger than their requests. Reads with different
+     * results of {@code classifier} never wait for one another.
+     */
+    CompletableFuture<?> readEach(
+            Function<T, CompletableFuture<?>> operation, Function<T, Object> classifier, ResultCharge charge) {
         List<CompletableFuture<T>> reads = elements == null ? mapElements(Function.identity()) : elements;
         BatchResults results = new BatchResults(size, charge, ErrorCode.OVERLOADED);
-        new ReadWindow(size, index -> startCall(reads.get(index), operation), results).startReads();
+        Map<Optional<Object>, List<Integer>> groups = IntStream.range(0, size)
+                .boxed()
+                // An element that cannot be classified is invalid, or needs a newer schema.
+                .collect(Collectors.groupingBy(index -> reads.get(index)
+                        .thenApply(classifier)
+                        .handle((group, _) -> Optional.ofNullable(group))
+                        .join()));
+        for (List<Integer> indexes : groups.values()) {
+            new ReadWindow(indexes, size, index -> startCall(reads.get(index), operation), results).startReads();
+        }
         return results.getResponse();
     }
 

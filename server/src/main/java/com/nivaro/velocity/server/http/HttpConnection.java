@@ -21,6 +21,7 @@ import io.netty.handler.codec.http.TooLongHttpLineException;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.nio.BufferOverflowException;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Future;
@@ -37,7 +38,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     static final int MAX_BODY_BYTES = 16 * 1024 * 1024;
 
     /** A body or response up to this size is covered by the connection limit, and not counted in the shared budget. */
-    private static final int UNCOUNTED_BYTES = 16 * 1024;
+    static final int UNCOUNTED_BYTES = 16 * 1024;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
@@ -221,7 +222,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                 .whenCompleteAsync(
                         (result, failure) -> {
                             charge.releaseBytes();
-                            sendResponse(context, head, failure == null ? result : Problem.fromFailure(failure));
+                            try {
+                                sendResponse(context, head, failure == null ? result : Problem.fromFailure(failure));
+                            } catch (RuntimeException | Error encodingFailure) {
+                                // The future would discard the failure, and the caller would never get a response.
+                                releaseBufferedBytes();
+                                exceptionCaught(context, encodingFailure);
+                            }
                         },
                         context.executor());
     }
@@ -234,11 +241,18 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         responding = true;
         keepAlive &= !api.isStopping();
         api.countResponse(result);
-        ByteBuf response = HttpResponses.encodeResponse(context.alloc(), head, result, keepAlive);
-        if (!countBufferedBytes(response.readableBytes(), budget.getResponseLimitBytes())) {
-            response.release();
+        ByteBuf response;
+        try {
+            response = HttpResponses.encodeResponse(
+                    context.alloc(),
+                    head,
+                    result,
+                    keepAlive,
+                    byteCount -> countBufferedBytes(byteCount, budget.getResponseLimitBytes()));
+        } catch (BufferOverflowException _) {
             ErrorCode code = head.method().equals(HttpMethod.POST) ? ErrorCode.OUTCOME_UNKNOWN : ErrorCode.OVERLOADED;
-            response = HttpResponses.encodeResponse(context.alloc(), head, budget.describeExhaustion(code), keepAlive);
+            response = HttpResponses.encodeResponse(
+                    context.alloc(), head, budget.describeExhaustion(code), keepAlive, _ -> true);
             releaseBufferedBytes();
         }
         cancelTransferTimer();

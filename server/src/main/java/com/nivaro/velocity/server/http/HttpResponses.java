@@ -10,6 +10,9 @@ import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpResponseStatus;
+import java.io.IOException;
+import java.nio.BufferOverflowException;
+import java.util.function.LongPredicate;
 
 /**
  * Encodes the response for a result of {@link ApiHandler} into one buffer, which is cheaper than Netty's header map and
@@ -28,8 +31,18 @@ final class HttpResponses {
         return ByteBufUtil.writeAscii(allocator, "HTTP/1.1 100 Continue\r\n\r\n");
     }
 
-    static ByteBuf encodeResponse(ByteBufAllocator allocator, HttpRequest request, Object result, boolean keepAlive) {
+    /**
+     * @param admission gets the size that the response is about to have, before its buffer grows to that size
+     * @throws BufferOverflowException if {@code admission} refuses a size; no buffer is then held
+     */
+    static ByteBuf encodeResponse(
+            ByteBufAllocator allocator,
+            HttpRequest request,
+            Object result,
+            boolean keepAlive,
+            LongPredicate admission) {
         if (result instanceof Document document) {
+            requireAdmission(admission, document.body().length);
             byte[] head = formatHead(
                     "HTTP/1.1 200 OK\r\n" + document.headerLines(), request, keepAlive, document.body().length);
             return request.method().equals(HttpMethod.HEAD)
@@ -39,8 +52,20 @@ final class HttpResponses {
         Object document = result instanceof ApiHandler.MethodNotAllowed refusal ? refusal.problem() : result;
         ByteBuf response =
                 allocator.ioBuffer(MAX_HEAD_BYTES + TYPICAL_BODY_BYTES).writerIndex(MAX_HEAD_BYTES);
-        ResultJson.write(document, new ByteBufOutputStream(response));
-        int contentLength = response.writeByte('\n').writerIndex() - MAX_HEAD_BYTES;
+        try {
+            ResultJson.write(document, new ByteBufOutputStream(response) {
+                @Override
+                public void write(byte[] bytes, int offset, int length) throws IOException {
+                    requireAdmission(admission, (long) response.writerIndex() + length);
+                    super.write(bytes, offset, length);
+                }
+            });
+            response.writeByte('\n');
+        } catch (RuntimeException | Error failure) {
+            response.release();
+            throw failure;
+        }
+        int contentLength = response.writerIndex() - MAX_HEAD_BYTES;
         byte[] head = formatHead(
                 document instanceof Problem problem ? formatProblemHead(problem, result) : SUCCESS_HEAD,
                 request,
@@ -49,6 +74,12 @@ final class HttpResponses {
         int headOffset = MAX_HEAD_BYTES - head.length;
         int endOffset = request.method().equals(HttpMethod.HEAD) ? MAX_HEAD_BYTES : response.writerIndex();
         return response.setBytes(headOffset, head).setIndex(headOffset, endOffset);
+    }
+
+    private static void requireAdmission(LongPredicate admission, long byteCount) {
+        if (!admission.test(byteCount)) {
+            throw new BufferOverflowException();
+        }
     }
 
     private static byte[] formatHead(String firstLines, HttpRequest request, boolean keepAlive, int contentLength) {

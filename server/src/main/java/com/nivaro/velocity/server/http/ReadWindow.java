@@ -1,18 +1,21 @@
 package com.nivaro.velocity.server.http;
 
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 
 /**
  * Starts the reads of a batch so that the answers in transit have about {@link #MAX_WINDOW_BYTES}, judged by the largest
- * answer so far. Nodes hold those answers too, and close a connection that has too many. Thread-safe.
+ * answer so far. Nodes hold those answers too, and close a connection that has too many. Each group of a batch's reads
+ * has a window with its share of the limits. Thread-safe.
  */
 final class ReadWindow {
     private static final int FIRST_READ_COUNT = 64;
     private static final int MAX_READ_COUNT = 2_048;
     private static final long MAX_WINDOW_BYTES = 1 << 20;
 
-    private final int size;
+    private final List<Integer> indexes;
+    private final int batchSize;
     private final IntFunction<CompletableFuture<?>> read;
     private final BatchResults results;
     private int startedCount;
@@ -20,8 +23,9 @@ final class ReadWindow {
     private long largestAnswerBytes = 1;
     private boolean isStarting;
 
-    ReadWindow(int size, IntFunction<CompletableFuture<?>> read, BatchResults results) {
-        this.size = size;
+    ReadWindow(List<Integer> indexes, int batchSize, IntFunction<CompletableFuture<?>> read, BatchResults results) {
+        this.indexes = indexes;
+        this.batchSize = batchSize;
         this.read = read;
         this.results = results;
     }
@@ -42,14 +46,17 @@ final class ReadWindow {
         if (isStarting && !isStartingThread) {
             return -1;
         }
-        long maxCount = Math.clamp(
-                MAX_WINDOW_BYTES / largestAnswerBytes,
-                1,
-                Math.min(MAX_READ_COUNT, FIRST_READ_COUNT + 8 * finishedCount));
-        isStarting = startedCount < size
+        long maxCount = Math.min(
+                computeShare(Math.min(MAX_READ_COUNT, MAX_WINDOW_BYTES / largestAnswerBytes)),
+                computeShare(FIRST_READ_COUNT) + 8L * finishedCount);
+        isStarting = startedCount < indexes.size()
                 && startedCount - finishedCount < maxCount
                 && !results.getResponse().isDone();
-        return isStarting ? startedCount++ : -1;
+        return isStarting ? indexes.get(startedCount++) : -1;
+    }
+
+    private long computeShare(long readCount) {
+        return Math.max(1, readCount * indexes.size() / batchSize);
     }
 
     private synchronized void recordAnswer(long byteCount) {

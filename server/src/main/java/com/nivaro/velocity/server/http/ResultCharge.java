@@ -10,6 +10,10 @@ import com.nivaro.velocity.client.StoredEvent;
 import com.nivaro.velocity.protocol.ErrorCode;
 import java.util.Collection;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One request's share of the {@link BufferBudget}, for the answers that it holds until its response is encoded. Thread-safe. */
@@ -39,6 +43,7 @@ final class ResultCharge {
             case EventResult read -> estimateBytes(read.event());
             case StoredEvent event -> estimateBytes(event.fields());
             case StateResult read -> estimateBytes(read.state());
+            case Problem problem -> estimateBytes(problem.detail());
             case null, default -> VALUE_BYTES;
         };
     }
@@ -52,6 +57,29 @@ final class ResultCharge {
             }
         }
         return !isReleased;
+    }
+
+    /**
+     * Starts {@code call} with a predicate that admits its partial answers. Those larger than {@code uncountedBytes} are
+     * charged until the call ends.
+     */
+    <T> CompletableFuture<T> chargePartialAnswers(
+            int uncountedBytes, Function<Predicate<Object>, CompletableFuture<T>> call) {
+        // The call can outlive its request, so these bytes are not part of the request's share.
+        AtomicLong heldBytes = new AtomicLong();
+        return call.apply(answer -> {
+                    long byteCount = estimateBytes(answer);
+                    if (byteCount <= uncountedBytes) {
+                        return true;
+                    }
+                    if (budget.addBytes(byteCount) > budget.getResponseLimitBytes()) {
+                        budget.addBytes(-byteCount);
+                        return false;
+                    }
+                    heldBytes.addAndGet(byteCount);
+                    return true;
+                })
+                .whenComplete((_, _) -> budget.addBytes(-heldBytes.get()));
     }
 
     synchronized void releaseBytes() {

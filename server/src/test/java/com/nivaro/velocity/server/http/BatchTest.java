@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -47,7 +48,9 @@ class BatchTest {
         };
         BufferBudget budget = new BufferBudget(1 << 20, Duration.ZERO);
 
-        assertThat(createBatch(10_000).readEach(read, new ResultCharge(budget)).join())
+        assertThat(createBatch(10_000)
+                        .readEach(read, _ -> 0, new ResultCharge(budget))
+                        .join())
                 .isEqualTo(budget.describeExhaustion(ErrorCode.OVERLOADED));
         assertThat(readCount).hasValueLessThan(200);
         assertThat(createBatch(10_000)
@@ -68,6 +71,7 @@ class BatchTest {
                             completions.add(() -> answer.complete(element + padding));
                             return answer;
                         },
+                        _ -> 0,
                         createCharge(1 << 30));
         while (!completions.isEmpty()) {
             assertThat(completions).hasSizeLessThanOrEqualTo((1 << 20) / padding.length());
@@ -82,12 +86,59 @@ class BatchTest {
     }
 
     @Test
+    void chargesTheDetailsOfProblems() {
+        BufferBudget budget = new BufferBudget(1 << 20, Duration.ZERO);
+        var refusal = new VelocityException(ErrorCode.INVALID_INPUT, "x".repeat(1_000));
+        assertThat(
+                        createBatch(10_000)
+                                        .readEach(
+                                                _ -> CompletableFuture.failedFuture(refusal),
+                                                _ -> 0,
+                                                new ResultCharge(budget))
+                                        .join()
+                                instanceof Problem)
+                .isTrue();
+    }
+
+    @Test
+    void chargesPartialAnswersUntilTheirCallEnds() {
+        BufferBudget budget = new BufferBudget(1_000, Duration.ZERO);
+        ResultCharge charge = new ResultCharge(budget);
+        CompletableFuture<String> call = new CompletableFuture<>();
+        var _ = charge.chargePartialAnswers(800, admission -> {
+            assertThat(admission.test("x".repeat(1_500))).isTrue();
+            assertThat(admission.test("x".repeat(1_500))).isFalse();
+            assertThat(admission.test("x".repeat(700))).isTrue();
+            return call;
+        });
+        charge.releaseBytes();
+        assertThat(budget.addBytes(0)).isBetween(1_500L, 1_600L);
+        call.complete("answer");
+        assertThat(budget.addBytes(0)).isZero();
+    }
+
+    @Test
+    void startsTheReadsOfOneGroupWhileThoseOfAnotherAreUnanswered() {
+        AtomicInteger answeredCount = new AtomicInteger();
+        Predicate<String> isAvailable = element -> Integer.parseInt(element) % 2 == 0;
+        var _ = createBatch(10_000)
+                .readEach(
+                        element -> isAvailable.test(element)
+                                ? CompletableFuture.completedFuture(answeredCount.incrementAndGet())
+                                : new CompletableFuture<>(),
+                        isAvailable::test,
+                        createCharge(1 << 20));
+        assertThat(answeredCount).hasValue(5_000);
+    }
+
+    @Test
     void completesAnEmptyBatchAndOneWhoseReadsAllFailAtOnce() {
         for (int size : new int[] {0, 10_000}) {
             assertThat(createBatch(size)
                             .readEach(
                                     _ -> CompletableFuture.failedFuture(
                                             new VelocityException(ErrorCode.INVALID_INPUT, "refused")),
+                                    _ -> 0,
                                     createCharge(1 << 20))
                             .join())
                     .isEqualTo(Map.of(

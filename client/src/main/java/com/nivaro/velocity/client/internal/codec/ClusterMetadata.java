@@ -103,7 +103,7 @@ public final class ClusterMetadata {
         if (stream == null) {
             throw new VelocityException(
                     ErrorCode.UNKNOWN_STREAM,
-                    "unknown stream '%s'; the schema has %s".formatted(name, streams.keySet()));
+                    "unknown stream '%s'; the schema has %s".formatted(name, NameLists.formatNames(streams.keySet())));
         }
         return stream;
     }

@@ -100,7 +100,8 @@ public final class FieldCodec {
             Integer id = idsByName.get(value.name());
             if (id == null) {
                 throw createInputError(UNKNOWN_NAME_PREFIX
-                        + "%s '%s'; expected one of %s".formatted(description, value.name(), idsByName.keySet()));
+                        + "%s '%s'; expected one of %s"
+                                .formatted(description, value.name(), NameLists.formatNames(idsByName.keySet())));
             }
             if (valuesById[id] == null) {
                 requireAssignable(id, value);

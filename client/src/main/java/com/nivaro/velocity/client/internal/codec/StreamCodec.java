@@ -174,7 +174,7 @@ public final class StreamCodec {
             throw new VelocityException(
                     code,
                     "unknown %s '%s'; stream '%s' has %s"
-                            .formatted(description, name, current.descriptor.name(), names));
+                            .formatted(description, name, current.descriptor.name(), NameLists.formatNames(names)));
         }
         return index;
     }
