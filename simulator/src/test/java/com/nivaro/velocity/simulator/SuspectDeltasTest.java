@@ -72,6 +72,33 @@ class SuspectDeltasTest {
         assertThat(isIncomplete(true, 1)).isFalse();
     }
 
+    @Test
+    void labelsTheTotalsOfAReplicaThatRestartsBeforeAComparison() {
+        sendExtraDelta();
+        scenario.cluster.getNode(2).kill();
+        scenario.cluster.getNode(2).start();
+        scenario.runForMillis(REPAIR_MILLIS);
+
+        assertThat(isIncomplete(true, 1)).isTrue();
+    }
+
+    @Test
+    void replacesAReplicaThatDiffersOnlyInItsDeltas() {
+        sendExtraDelta();
+        scenario.runForMillis(REPAIR_MILLIS);
+
+        assertThat(scenario.cluster.getEventCounts()).containsEntry("checkpoint_transfers", 1L);
+        assertThat(isIncomplete(true, 1)).isTrue();
+    }
+
+    private void sendExtraDelta() {
+        scenario.append(scenario.createCharge(5));
+        scenario.runForMillis(500);
+        scenario.cluster.getDivergences().injectExtraDelta(2, 0);
+        scenario.append(scenario.createCharge(5));
+        scenario.runForMillis(200);
+    }
+
     private boolean isIncomplete(boolean isMerchant, int partition) {
         return scenario.read(new ReadAggregates(isMerchant, scenario.findKey(partition), Bounds.LINEARIZABLE), 1)
                 .aggregates()

@@ -34,6 +34,15 @@ public final class SuspectDeltaReporter {
         }
     }
 
+    /** Sends one report to the replica of {@code destination} on {@code nodeId}, and does not repeat it. */
+    public void sendReport(int nodeId, int destination) {
+        context.messenger()
+                .beginMessage(PeerMessageType.SUSPECT_DELTAS, nodeId, destination)
+                .writeVarLong(partition)
+                .writeLong(reportId);
+        context.messenger().endMessage();
+    }
+
     void startReport(long nowNanos) {
         pendingDestinations.set(0, context.getLayout().getPartitionCount());
         reportId = context.random().nextLong();
@@ -55,11 +64,7 @@ public final class SuspectDeltaReporter {
         pendingDestinations.stream().forEach(destination -> {
             for (NodeAddress node : context.getLayout().getHolders(destination)) {
                 if (context.messenger().isWritable(node.id())) {
-                    context.messenger()
-                            .beginMessage(PeerMessageType.SUSPECT_DELTAS, node.id(), destination)
-                            .writeVarLong(partition)
-                            .writeLong(reportId);
-                    context.messenger().endMessage();
+                    sendReport(node.id(), destination);
                 }
             }
         });

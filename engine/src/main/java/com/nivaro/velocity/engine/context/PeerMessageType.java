@@ -40,7 +40,12 @@ public enum PeerMessageType {
     SUSPECT_DELTAS(30),
 
     /** The reply, once the destination has labelled its totals: the destination, and the id of the report. */
-    SUSPECT_DELTAS_LOGGED(31);
+    SUSPECT_DELTAS_LOGGED(31),
+    /**
+     * From a destination's owner to a source's replica, from level 2: the destination, and the sequence number, source offset and
+     * checksum of the last run that it has applied. A mismatch is answered with {@link #SUSPECT_DELTAS}.
+     */
+    DELIVERED_CHECKSUM(35);
 
     private static final PeerMessageType[] TYPES = values();
 

@@ -29,6 +29,7 @@ public final class ReplicaDeltas {
     private final BatchResponder responder;
     private final OutboxTrimmer trimmer;
     private final OutboxAge outboxAge;
+    private final ChecksumComparison checksumComparison;
     private DeltaDestination destination;
     private long nextTrimNanos;
 
@@ -55,6 +56,7 @@ public final class ReplicaDeltas {
         responder = new BatchResponder(context, replicaState);
         trimmer = new OutboxTrimmer(context, partition, raft);
         outboxAge = new OutboxAge(context.getLayout().getPartitionCount());
+        checksumComparison = new ChecksumComparison(context, partition, replicaState, shard.suppliers, nowNanos);
         nextTrimNanos = nowNanos;
         shard.publisher.addSource(source);
         destination = addDestination();
@@ -99,6 +101,7 @@ public final class ReplicaDeltas {
         if (log != null) {
             DeltaReceiver receiver = destination.receiver == null ? createReceiver(log) : destination.receiver;
             receiver.tryLogStagedRuns(nowNanos);
+            checksumComparison.sendChecksums(nowNanos);
         }
         if (nowNanos >= nextTrimNanos) {
             maintainOutbox(log, nowNanos);
@@ -115,6 +118,12 @@ public final class ReplicaDeltas {
         if (destination.receiver != null) {
             destination.receiver.receiveBatch(
                     body.readCounter(), body, context.host().getFeatureGate(), nowNanos);
+        }
+    }
+
+    public void receiveChecksum(int fromNodeId, ByteReader body, long nowNanos) {
+        if (source.canSendDeltas(nowNanos)) {
+            checksumComparison.receiveChecksum(fromNodeId, body);
         }
     }
 

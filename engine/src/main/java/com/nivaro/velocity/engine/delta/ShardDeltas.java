@@ -11,9 +11,9 @@ public final class ShardDeltas {
     final DeltaPublisher publisher;
     final DeltaSubscriber subscriber;
     final DeltaFetcher fetcher;
+    final Suppliers suppliers;
 
     private final SourceProofs proofs;
-    private final Suppliers suppliers;
 
     /** {@code incarnation} is a random number that tells this run's messages from an earlier run's. */
     public ShardDeltas(ShardContext context, long incarnation, long nowNanos) {

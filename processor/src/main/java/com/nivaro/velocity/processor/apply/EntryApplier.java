@@ -67,6 +67,7 @@ public final class EntryApplier {
             int start = entry.skipBytes(length);
             if (type == CommandType.ACTIVATE_RULES) {
                 windows.getRules().activateRules(components.progress().getOffset(), previousLogTime);
+                components.outbox().enableChecksums();
                 continue;
             }
             if (type == CommandType.DELIVER_RUNS || type == CommandType.DELIVER) {
@@ -251,6 +252,9 @@ public final class EntryApplier {
             case TRIM -> components.outbox().applyTrimCommand(command);
             case DIGEST -> {
                 flushOutput();
+                if (windows.getRules().isActive()) {
+                    components.digest().mixValue(components.outbox().hashChecksums());
+                }
                 components.digest().applyCommand(command, components.progress().getOffset());
             }
             case SCHEMA -> {

@@ -11,15 +11,19 @@ import com.nivaro.velocity.protocol.codec.MalformedDataException;
  *
  * <pre>
  * var source
- * var deltaCount × 16 + startsTimeline × 8 + type
+ * var deltaCount × 16 + startsTimeline × 8 + hasChecksums × 4 + type
  * var lastSequence
  * var previousSequence, only if startsTimeline
  * var sourceOffset
+ * i32 previousChecksum and i32 checksum, only if hasChecksums, which needs the second feature level
  * var length, and the deltas, each of which starts with its own var length
  * </pre>
  */
 public final class DeltaRun {
-    private static final int STARTS_TIMELINE = DeltaType.MAX_CODE + 1;
+    public static final int NO_CHECKSUM = 0;
+
+    private static final int HAS_CHECKSUMS = DeltaType.MAX_CODE + 1;
+    private static final int STARTS_TIMELINE = 2 * HAS_CHECKSUMS;
     private static final int COUNT_SHIFT = 4;
     private static final int RELEASED_VERSION = 2;
 
@@ -34,6 +38,12 @@ public final class DeltaRun {
 
     /** The offset in the source partition of the command that produced the last delta, less 1 if the next run continues it. */
     long sourceOffset;
+
+    /** Of all earlier deltas from the source to the destination, as the sending replica has produced them. */
+    int previousChecksum;
+
+    /** The same through this run, or {@link #NO_CHECKSUM}. */
+    int checksum;
 
     private byte[] array = {};
     private int deltasOffset;
@@ -64,6 +74,8 @@ public final class DeltaRun {
         lastSequence = reader.readCounter();
         previousSequence = (flags & STARTS_TIMELINE) == 0 ? lastSequence - deltaCount : reader.readCounter();
         sourceOffset = reader.readCounter();
+        previousChecksum = (flags & HAS_CHECKSUMS) == 0 ? NO_CHECKSUM : reader.readInt();
+        checksum = (flags & HAS_CHECKSUMS) == 0 ? NO_CHECKSUM : reader.readInt();
         if (deltaCount == 0 || previousSequence < 0 || previousSequence > lastSequence - deltaCount) {
             throw new MalformedDataException("delta run has deltaCount=%s, previousSequence=%s and lastSequence=%s"
                     .formatted(deltaCount, previousSequence, lastSequence));
@@ -84,6 +96,8 @@ public final class DeltaRun {
         deltaCount = command.readVarInt();
         lastSequence = firstSequence + deltaCount - 1;
         sourceOffset = command.readVarLong();
+        previousChecksum = NO_CHECKSUM;
+        checksum = NO_CHECKSUM;
         return readDeltas(command, command.getRemaining());
     }
 
@@ -97,12 +111,17 @@ public final class DeltaRun {
 
     /** Writes everything before the length of the deltas. */
     ByteWriter writeHeader(ByteWriter writer) {
-        int flags = deltaCount << COUNT_SHIFT | (startsTimeline() ? STARTS_TIMELINE : 0) | type.code;
+        boolean hasChecksums = previousChecksum != NO_CHECKSUM || checksum != NO_CHECKSUM;
+        int flags = deltaCount << COUNT_SHIFT
+                | (startsTimeline() ? STARTS_TIMELINE : 0)
+                | (hasChecksums ? HAS_CHECKSUMS : 0)
+                | type.code;
         writer.writeVarLong(source).writeVarLong(flags).writeVarLong(lastSequence);
         if (startsTimeline()) {
             writer.writeVarLong(previousSequence);
         }
-        return writer.writeVarLong(sourceOffset);
+        writer.writeVarLong(sourceOffset);
+        return hasChecksums ? writer.writeInt(previousChecksum).writeInt(checksum) : writer;
     }
 
     private DeltaRun readDeltas(ByteReader reader, int length) {

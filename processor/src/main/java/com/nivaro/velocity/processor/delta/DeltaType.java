@@ -17,7 +17,7 @@ public enum DeltaType {
     /** One empty delta, the first of its source after accepted data loss. Only the second feature level has it. */
     TIMELINE_START(2);
 
-    static final int MAX_CODE = 7;
+    static final int MAX_CODE = 3;
 
     final int code;
 

@@ -7,6 +7,7 @@ import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
+import java.util.Arrays;
 
 /** Makes the delivery of deltas exactly-once: it remembers the last delta that was applied from each source. */
 public final class Inbox {
@@ -15,6 +16,7 @@ public final class Inbox {
     private final PartitionWindows windows;
     private final long[] sequenceBySource;
     private final long[] offsetBySource;
+    private final int[] checksumBySource;
     private final BackfillLossDetector lossDetector;
     private final ByteReader uncheckedDeltas = new ByteReader();
 
@@ -23,6 +25,9 @@ public final class Inbox {
 
     /** Whether {@link #run} shows that its source has lost deltas which were applied here. */
     private boolean hasAppliedLostDeltas;
+
+    /** Whether the sender of {@link #run} has produced other earlier deltas than were applied here. */
+    private boolean hasChecksumMismatch;
 
     /** The base time of the next command that this replica writes. Any value is correct; a recent one saves bytes. */
     private long lastEventTime;
@@ -33,6 +38,7 @@ public final class Inbox {
         this.windows = windows;
         sequenceBySource = new long[partitionCount];
         offsetBySource = new long[partitionCount];
+        checksumBySource = new int[partitionCount];
         lossDetector = new BackfillLossDetector(partitionCount, windows);
     }
 
@@ -46,6 +52,11 @@ public final class Inbox {
 
     public long getDeliveredOffset(int source) {
         return offsetBySource[source];
+    }
+
+    /** Returns the checksum of the last applied run of {@code source}, or {@link DeltaRun#NO_CHECKSUM}. */
+    public int getDeliveredChecksum(int source) {
+        return checksumBySource[source];
     }
 
     /** Validates and consumes one batch. If it is malformed, {@code entry} is unchanged. */
@@ -108,6 +119,9 @@ public final class Inbox {
                     deltas.skipBytes(deltas.readVarInt());
                 }
                 hasAppliedLostDeltas = run.type == DeltaType.TIMELINE_START && run.previousSequence < deliveredSequence;
+                hasChecksumMismatch = checksumBySource[source] != DeltaRun.NO_CHECKSUM
+                        && checksumBySource[source] != run.previousChecksum;
+                checksumBySource[source] = windows.getRules().isActive() ? run.checksum : DeltaRun.NO_CHECKSUM;
                 sequenceBySource[source] = run.lastSequence;
                 offsetBySource[source] = run.sourceOffset;
                 lossDetector.recordDelivery(source);
@@ -119,12 +133,12 @@ public final class Inbox {
 
     /** Returns whether {@link #checkLoss} must be called directly after the deltas of the accepted run are applied. */
     public boolean needsLossCheck() {
-        return run.type == DeltaType.BACKFILL || run.startsTimeline();
+        return run.type == DeltaType.BACKFILL || run.startsTimeline() || hasChecksumMismatch;
     }
 
     public void checkLoss(long logTime) {
         lossDetector.checkRun(run);
-        if (hasAppliedLostDeltas) {
+        if (hasAppliedLostDeltas || hasChecksumMismatch) {
             applyInexactCommand(logTime);
         }
     }
@@ -149,6 +163,7 @@ public final class Inbox {
         long sequence = command.readVarLong();
         lossDetector.checkSkip(source, sequenceBySource[source], sequence, logTime);
         sequenceBySource[source] = Math.max(sequenceBySource[source], sequence);
+        checksumBySource[source] = DeltaRun.NO_CHECKSUM;
     }
 
     /** Writes {@code [var source, var offset]} for every source. */
@@ -157,6 +172,14 @@ public final class Inbox {
         for (int source = 0; source < offsetBySource.length; source++) {
             answer.writeVarLong(source).writeVarLong(offsetBySource[source]);
         }
+    }
+
+    public void writeChecksums(ByteWriter metadata) {
+        Arrays.stream(checksumBySource).forEach(metadata::writeInt);
+    }
+
+    public void restoreChecksums(ByteReader metadata) {
+        Arrays.setAll(checksumBySource, _ -> metadata.readInt());
     }
 
     public void writeCheckpoint(ByteWriter metadata) {

@@ -3,6 +3,7 @@ package com.nivaro.velocity.processor.delta;
 import com.nivaro.velocity.protocol.Timelines;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 
 /**
  * Collects the deltas of the log entry being applied, and groups them into a numbered run for each destination. It
@@ -15,10 +16,11 @@ final class OpenRuns {
     /** A spilled run is one record of the history store, which has at most 4 MiB, and a fetched one is one message. */
     private static final int MAX_RUN_BYTES = 3 << 20;
 
-    // The fields of a destination: its last sequence number, and 0 or the end of its last run in runs.
+    // The fields of a destination: its last sequence number, 0 or the end of its last run in runs, and its checksum.
     private static final int LAST_SEQUENCE = 0;
     private static final int RUN_END = 1;
-    private static final int DESTINATION_FIELDS = 2;
+    private static final int CHECKSUM = 2;
+    private static final int DESTINATION_FIELDS = 4;
 
     // The fields of a delta.
     private static final int START = 0;
@@ -38,6 +40,7 @@ final class OpenRuns {
     private static final int RUN_FIELDS = 7;
 
     private final long[] destinations;
+    private final CRC32C runChecksum = new CRC32C();
     private final DeltaRun header = new DeltaRun();
     private final ByteWriter content = new ByteWriter();
     private int[] deltas = new int[8 * DELTA_FIELDS];
@@ -58,6 +61,14 @@ final class OpenRuns {
 
     void setLastSequence(int destination, long sequence) {
         destinations[destination * DESTINATION_FIELDS + LAST_SEQUENCE] = sequence;
+    }
+
+    int getChecksum(int destination) {
+        return (int) destinations[destination * DESTINATION_FIELDS + CHECKSUM];
+    }
+
+    void setChecksum(int destination, int checksum) {
+        destinations[destination * DESTINATION_FIELDS + CHECKSUM] = checksum;
     }
 
     ByteWriter getContent() {
@@ -96,7 +107,7 @@ final class OpenRuns {
     }
 
     /** Numbers the deltas, writes a {@link RunEntry} for each run, and starts again with none. */
-    void closeRuns(ByteWriter entries) {
+    void closeRuns(boolean hasChecksums, ByteWriter entries) {
         for (int run = 0; run < runsEnd; run += RUN_FIELDS) {
             int destination = runs[run + DESTINATION];
             header.type = DeltaType.fromCode(runs[run + TYPE]);
@@ -107,12 +118,28 @@ final class OpenRuns {
             header.lastSequence = previousIndex + header.deltaCount + Timelines.getSequenceBase(header.sourceOffset);
             setLastSequence(destination, header.lastSequence);
             destinations[destination * DESTINATION_FIELDS + RUN_END] = 0;
+            header.previousChecksum = getChecksum(destination);
+            if (hasChecksums) {
+                setChecksum(destination, computeChecksum(header.previousChecksum, run));
+            }
+            // A replica that has reached the offset of a run with a checksum must have that run.
+            header.checksum = runs[run + OFFSET_INCREASE] < 0 ? DeltaRun.NO_CHECKSUM : getChecksum(destination);
             writeEntry(run, entries);
         }
         runsEnd = 0;
         deltasEnd = 0;
         contentEnd = 0;
         content.clear();
+    }
+
+    private int computeChecksum(int previousChecksum, int run) {
+        runChecksum.reset();
+        int delta = runs[run + FIRST_DELTA];
+        for (int index = 0; index < runs[run + COUNT]; index++, delta = deltas[delta + NEXT]) {
+            runChecksum.update(content.getArray(), deltas[delta + START], deltas[delta + LENGTH]);
+        }
+        int checksum = 31 * previousChecksum + (int) runChecksum.getValue();
+        return checksum == DeltaRun.NO_CHECKSUM ? 1 : checksum;
     }
 
     private int addRun(int destination, DeltaType type, int firstDelta) {

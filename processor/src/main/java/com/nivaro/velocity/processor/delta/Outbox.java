@@ -39,6 +39,7 @@ public final class Outbox implements AutoCloseable {
     private long completedOffset;
     private long lastDeltaOffset;
     private long schemaVersion;
+    private boolean hasChecksums;
 
     /** {@code recordSink} copies the key and the value of a spilled block. */
     public Outbox(int partition, int partitionCount, long schemaVersion, BiConsumer<byte[], ByteWriter> recordSink) {
@@ -64,6 +65,45 @@ public final class Outbox implements AutoCloseable {
 
     public long getLastSequence(int destination) {
         return openRuns.getLastSequence(destination);
+    }
+
+    /** Gives all later runs their checksums, which release 0.2.0 cannot read. */
+    public void enableChecksums() {
+        hasChecksums = true;
+    }
+
+    /** Returns a hash of the checksums of all destinations, which is 0 if there are none. */
+    public long hashChecksums() {
+        long hash = 0;
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            hash = 31 * hash + openRuns.getChecksum(destination);
+        }
+        return hash;
+    }
+
+    /**
+     * Returns whether the last run that {@code destination} has applied is known to differ from this replica's. If more
+     * runs follow, the destination finds that out from the next one.
+     */
+    public boolean contradictsDelivery(int destination, long sequence, long sourceOffset, int checksum) {
+        long lastSequence = getLastSequence(destination);
+        return checksum != DeltaRun.NO_CHECKSUM
+                && sourceOffset <= completedOffset
+                && (sequence > lastSequence
+                        || (sequence == lastSequence && checksum != openRuns.getChecksum(destination)));
+    }
+
+    public void writeChecksums(ByteWriter metadata) {
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            metadata.writeInt(openRuns.getChecksum(destination));
+        }
+    }
+
+    public void restoreChecksums(ByteReader metadata) {
+        enableChecksums();
+        for (int destination = 0; destination < trimmedSequences.length; destination++) {
+            openRuns.setChecksum(destination, metadata.readInt());
+        }
     }
 
     public long getTrimmedSequence(int destination) {
@@ -136,7 +176,7 @@ public final class Outbox implements AutoCloseable {
     public void completeEntry(long offset) {
         completedOffset = offset;
         int start = newRuns.getSize();
-        openRuns.closeRuns(newRuns);
+        openRuns.closeRuns(hasChecksums, newRuns);
         log.addEntries(newRuns.getArray(), start, newRuns.getSize() - start);
         if (newRuns.getSize() > MAX_NEW_BYTES) {
             clearNewRuns();

@@ -54,6 +54,10 @@ public record CheckpointMetadata(int partition, int partitionCount) {
         List<byte[]> outboxParts = components.outbox().encodeCheckpoint();
         ByteWriter lastSection = new ByteWriter();
         components.windows().getRules().writeCheckpoint(lastSection);
+        if (components.windows().getRules().isActive()) {
+            components.inbox().writeChecksums(lastSection);
+            components.outbox().writeChecksums(lastSection);
+        }
         return () -> {
             ByteWriter encoded = new ByteWriter(1024).writeBytes(metadata.getArray(), 0, metadata.getSize());
             outboxParts.forEach(encoded::writeBytes);
@@ -104,6 +108,10 @@ public record CheckpointMetadata(int partition, int partitionCount) {
                 .outbox()
                 .restoreCheckpoint(metadata, isReleased, components.progress().getOffset());
         components.windows().getRules().restoreCheckpoint(metadata);
+        if (components.windows().getRules().isActive()) {
+            components.inbox().restoreChecksums(metadata);
+            components.outbox().restoreChecksums(metadata);
+        }
         metadata.requireEnd();
     }
 }

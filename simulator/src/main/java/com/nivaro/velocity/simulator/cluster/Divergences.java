@@ -25,6 +25,12 @@ public final class Divergences implements ShardObserver {
         getStateForInjection(nodeId, partition).getDigest().addRecords(new byte[] {1}, 1);
     }
 
+    /** Makes the replica send an empty delta to every partition with its next entry, which no other replica has. */
+    public void injectExtraDelta(int nodeId, int partition) {
+        PartitionState state = getStateForInjection(nodeId, partition);
+        state.getOutbox().announceTimeline(state.getOffset() + 1);
+    }
+
     /** Adds the window inputs of the replica's checkpoint to its tables again, which changes no record and no input. */
     public void repeatWindowInputs(SimulatedNode node, int partition) {
         PartitionState state = getStateForInjection(node.getId(), partition);
