@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,6 +46,7 @@ public final class AppendPipeline<T> {
     private long rejectedCount;
     private long retryCount;
     private @Nullable String missingTimeRemedy;
+    private BiPredicate<T, VelocityException> conflictDeferrer = (_, _) -> false;
 
     private static final class PendingAppend<T> {
         final T source;
@@ -73,6 +75,11 @@ public final class AppendPipeline<T> {
     /** Declares that no input can have a time, so that a stream that requires one is a failure and not a rejection. */
     public void setMissingTimeRemedy(String remedy) {
         missingTimeRemedy = remedy;
+    }
+
+    /** {@code deferrer} returns true for an identity conflict that is no outcome yet, because its input is added again. */
+    public void setConflictDeferrer(BiPredicate<T, VelocityException> deferrer) {
+        conflictDeferrer = deferrer;
     }
 
     /** Returns whether the caller must stop reading input. It may still add the batch that it has read. */
@@ -107,7 +114,8 @@ public final class AppendPipeline<T> {
             } else if (failure.isRetryable()) {
                 retryFailedAppends(failure);
                 return;
-            } else {
+            } else if (failure.getCode() != ErrorCode.IDENTITY_CONFLICT
+                    || !conflictDeferrer.test(first.source, failure)) {
                 rejectInput(first, failure);
             }
             pendingBytes -= window.remove().byteCount;

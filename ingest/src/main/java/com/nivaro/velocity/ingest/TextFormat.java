@@ -106,7 +106,8 @@ public record TextFormat(@Nullable Set<String> nullValues, boolean trims, boolea
                 : null;
     }
 
-    private static boolean resemblesNull(String text) {
+    /** Returns whether some tool writes {@code text} for an absent value. */
+    public static boolean resemblesNull(String text) {
         return text.length() <= MAX_NULL_LENGTH
                 && (DEFAULT_NULL_VALUES.contains(text) || AMBIGUOUS_NULL_VALUES.contains(text));
     }

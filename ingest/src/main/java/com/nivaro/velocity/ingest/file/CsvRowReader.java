@@ -4,6 +4,7 @@ import static com.nivaro.velocity.ingest.EventFormat.createInputError;
 
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.TextFormat;
+import com.nivaro.velocity.protocol.VelocityException;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.CsvRecord;
@@ -28,6 +29,7 @@ final class CsvRowReader implements RowReader {
     private final ImportOptions options;
     private final List<String> cells = new ArrayList<>();
     private final BitSet strippedCells = new BitSet();
+    private final UnknownHeaderDetector unknownHeaders;
     private EventFormat format;
     private CsvHeader.Binding binding;
     private HeaderMatcher headers;
@@ -37,6 +39,7 @@ final class CsvRowReader implements RowReader {
     CsvRowReader(BufferedReader input, CsvHeader header, EventFormat format, ImportOptions options) throws IOException {
         this.header = header;
         this.options = options;
+        unknownHeaders = new UnknownHeaderDetector(header.names().size());
         bindColumns(format);
         // Title rows need not be valid CSV.
         while (lineNumber < header.lineNumber() && input.readLine() != null) {
@@ -79,11 +82,14 @@ final class CsvRowReader implements RowReader {
                 readCells(records.next());
                 // Concatenated files repeat their header.
                 if (rowLength > 0 && !headers.isSameHeader(cells)) {
-                    if (headers.hasOtherHeader(cells)) {
+                    // No row can be misread below a last line, which may be a footer.
+                    if (headers.hasOtherHeader(cells)
+                            || (unknownHeaders.isHeader(cells, this::isValidRow) && records.hasNext())) {
                         throw new IOException(
                                 "line %s has a header that differs from that on line %s; import each file by itself"
                                         .formatted(lineNumber, header.lineNumber()));
                     }
+                    unknownHeaders.addRow(cells);
                     return true;
                 }
             }
@@ -152,6 +158,15 @@ final class CsvRowReader implements RowReader {
         return row;
     }
 
+    private boolean isValidRow() {
+        try {
+            format.parseRow(readRow(), true);
+            return true;
+        } catch (VelocityException _) {
+            return false;
+        }
+    }
+
     private void readCells(CsvRecord record) {
         lineNumber = header.lineNumber() + record.getStartingLineNumber();
         rowLength = 0;
@@ -164,7 +179,7 @@ final class CsvRowReader implements RowReader {
         }
     }
 
-    private static String convertCell(String cell) {
+    static String convertCell(String cell) {
         // Exports for spreadsheets write ="007" to keep leading zeros.
         if (cell.length() >= 3 && cell.startsWith("=\"") && cell.endsWith("\"")) {
             return cell.substring(2, cell.length() - 1).replace("\"\"", "\"");

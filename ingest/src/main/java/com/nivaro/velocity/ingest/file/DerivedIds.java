@@ -6,12 +6,14 @@ import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.protocol.VelocityException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -20,12 +22,16 @@ import org.jspecify.annotations.Nullable;
  * Gives ids to rows without one: a hash of some values, and of how many earlier rows of the same primary key have them.
  * Equal rows are thus separate events, and a repeated or overlapping file has the same ids.
  *
- * <p>Correcting or removing a rejected row renumbers the equal rows after it, so those are rejected too.
+ * <p>Correcting or removing a rejected row renumbers the equal rows after it, so those are rejected too. A corrected
+ * value can still make a row equal to later stored ones. A row whose id has a conflict therefore leaves that id to the
+ * next equal row, and gets another only if one of them matches the stored event.
  */
 final class DerivedIds {
     private static final int MAX_DISTINCT_COUNT = 4_000_000;
 
     private static final int MAX_UNSETTLED_COUNT = 100_000;
+    private static final int MAX_DEFERRED_COUNT = 100_000;
+    private static final long MAX_DEFERRED_LENGTH = 16 << 20;
 
     private final int[] columns;
 
@@ -38,9 +44,13 @@ final class DerivedIds {
     /** Of the rows that the cluster may yet reject. */
     private final Set<Long> unsettledFingerprints = new HashSet<>();
 
-    private final Map<Long, Long> unsettledFingerprintsByLine = new HashMap<>();
+    /** In line order. */
+    private final Map<ImportedRow, VelocityException> conflictsByDeferredRow =
+            new TreeMap<>(Comparator.comparingLong((ImportedRow row) -> row.lineNumber));
+
     private final RejectedRows rejectedRows = new RejectedRows();
     private final Runnable settleRows;
+    private long deferredLength;
 
     /** {@code settleRows} returns once every earlier row has an outcome, and its rejection has been added. */
     DerivedIds(EventFormat format, List<String> columnNames, Runnable settleRows) {
@@ -64,34 +74,77 @@ final class DerivedIds {
         }
     }
 
-    /** {@code values} are those of the texts in {@code row}. */
-    String createId(long lineNumber, @Nullable String[] row, @Nullable Object[] values) {
+    /** Sets the id in {@code values}, which are those of {@code texts}. */
+    void assignId(ImportedRow row, @Nullable String[] texts, @Nullable Object[] values) {
         if (values[EventFormat.ID_COLUMN] != null) {
             throw EventFormat.createInputError("the row has an id, but --id-from is set");
         }
-        long fingerprint = computeFingerprint(values, identityColumns);
+        row.texts = texts;
+        row.values = values;
+        row.fingerprint = computeFingerprint(values, identityColumns);
+        assignNextId(row);
+    }
+
+    /** Returns the values of {@code row}, with the first id that no equal row has taken. */
+    @Nullable
+    Object[] assignNextId(ImportedRow row) {
+        long fingerprint = row.fingerprint;
         if (unsettledFingerprints.contains(fingerprint) || unsettledFingerprints.size() >= MAX_UNSETTLED_COUNT) {
             settleRows.run();
             unsettledFingerprints.clear();
-            unsettledFingerprintsByLine.clear();
         }
-        requireNoEqualRejectedRow(row, values);
+        requireNoEqualRejectedRow(row.texts, row.values);
         unsettledFingerprints.add(fingerprint);
-        unsettledFingerprintsByLine.put(lineNumber, fingerprint);
-        int occurrence = occurrenceCounts.merge(fingerprint, 1, Integer::sum);
+        row.occurrence = occurrenceCounts.merge(fingerprint, 1, Integer::sum);
         requireCapacity();
         StringBuilder content = new StringBuilder();
         for (int column : columns) {
-            appendValue(content, values[column]);
+            appendValue(content, row.values[column]);
         }
-        return computeHash(content + "/" + occurrence).toString();
+        row.values[EventFormat.ID_COLUMN] =
+                computeHash(content + "/" + row.occurrence).toString();
+        return row.values;
+    }
+
+    /** Keeps {@code row} and frees its id for the next equal row. Returns false if too many rows are kept already. */
+    boolean deferRow(ImportedRow row, VelocityException conflict) {
+        if (row.occurrence == 0
+                || conflictsByDeferredRow.size() >= MAX_DEFERRED_COUNT
+                || deferredLength >= MAX_DEFERRED_LENGTH) {
+            return false;
+        }
+        occurrenceCounts.put(row.fingerprint, row.occurrence - 1);
+        conflictsByDeferredRow.put(row, conflict);
+        deferredLength += row.length;
+        return true;
+    }
+
+    /** Removes and returns the deferred rows whose conflict was with an event that another row has matched since. */
+    List<ImportedRow> removeResolvedRows() {
+        List<ImportedRow> resolved = listDeferredRows().stream()
+                .filter(row -> occurrenceCounts.getOrDefault(row.fingerprint, 0) >= row.occurrence)
+                .toList();
+        resolved.forEach(this::removeDeferredRow);
+        return resolved;
+    }
+
+    List<ImportedRow> listDeferredRows() {
+        return List.copyOf(conflictsByDeferredRow.keySet());
+    }
+
+    /** Returns the conflict of a deferred row that gets no other id. Throws if its id depends on a rejected row instead. */
+    VelocityException rejectDeferredRow(ImportedRow row) {
+        VelocityException conflict = removeDeferredRow(row);
+        requireNoEqualRejectedRow(row.texts, row.values);
+        addRefusedRow(row);
+        row.occurrence = 0;
+        return conflict;
     }
 
     /** Records the rejection of a row, if it has been given an id. */
-    void addRefusedRow(long lineNumber) {
-        Long fingerprint = unsettledFingerprintsByLine.get(lineNumber);
-        if (fingerprint != null) {
-            rejectedRows.addRow(lineNumber, identityColumns, fingerprint);
+    void addRefusedRow(ImportedRow row) {
+        if (row.occurrence > 0) {
+            rejectedRows.addRow(row.lineNumber, identityColumns, row.fingerprint);
         }
     }
 
@@ -118,6 +171,11 @@ final class DerivedIds {
         rejectedRows.addUnreadableRow(lineNumber, text);
     }
 
+    private VelocityException removeDeferredRow(ImportedRow row) {
+        deferredLength -= row.length;
+        return Objects.requireNonNull(conflictsByDeferredRow.remove(row));
+    }
+
     private void requireNoEqualRejectedRow(@Nullable String[] row, @Nullable Object[] values) {
         Long lineNumber = rejectedRows.isEmpty()
                 ? null
@@ -128,8 +186,7 @@ final class DerivedIds {
                                 .toList());
         if (lineNumber != null) {
             throw EventFormat.createInputError(
-                    ("its id depends on the rejected line %s, which may have the same --id-from values; correct or remove that line,"
-                                    + " or if it is a new row that conflicts with a stored one, move it below this one")
+                    "its id depends on the rejected line %s, which may have the same --id-from values; correct or remove that line"
                             .formatted(lineNumber));
         }
     }

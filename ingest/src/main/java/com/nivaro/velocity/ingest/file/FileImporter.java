@@ -33,14 +33,14 @@ public final class FileImporter {
     private final Supplier<SchemaDescriptor> schema;
     private final ImportOptions options;
     private final Listener listener;
-    private final AppendPipeline<Long> pipeline;
+    private final AppendPipeline<ImportedRow> pipeline;
     private final SourcePath timeSource;
     private final @Nullable DerivedIds derivedIds;
     private EventFormat format;
     private long nextRowNanos = System.nanoTime();
     private long nextProgressNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
 
-    /** Receives the rejections in line order, on the importing thread. */
+    /** Receives the rejections in line order, on the importing thread. The conflicts of derived ids come last. */
     public interface Listener {
         void reportRejection(long lineNumber, VelocityException cause);
 
@@ -65,6 +65,9 @@ public final class FileImporter {
         derivedIds = options.idColumnNames().isEmpty()
                 ? null
                 : new DerivedIds(format, options.idColumnNames(), this::drainPipeline);
+        if (derivedIds != null) {
+            pipeline.setConflictDeferrer(derivedIds::deferRow);
+        }
     }
 
     /** Returns once every row has a definite outcome. If reading fails, the rows before the failure have one too. */
@@ -76,8 +79,8 @@ public final class FileImporter {
         try {
             for (long rowCount = 1; reader.advanceRow(); rowCount++) {
                 followSchema(reader);
-                pipeline.addInput(
-                        reader.getLineNumber(), reader.getRowLength(), () -> format.createEvent(readValues(reader)));
+                ImportedRow row = new ImportedRow(reader);
+                pipeline.addInput(row, row.length, () -> format.createEvent(readValues(reader, row)));
                 if (rowCount % ROWS_PER_POLL == 0) {
                     pipeline.processOutcomes();
                     reportProgressIfDue();
@@ -87,8 +90,30 @@ public final class FileImporter {
         } catch (IOException | IllegalArgumentException exception) {
             throw new IOException(
                     "%s; the import stopped there, after %s"
-                            .formatted(exception.getMessage(), drainPipeline().formatCounts()),
+                            .formatted(exception.getMessage(), finishRows().formatCounts()),
                     exception);
+        }
+        return finishRows();
+    }
+
+    /** Waits for all outcomes, and sends again or rejects the rows that {@link DerivedIds#deferRow} has kept. */
+    private IngestCounts finishRows() {
+        DerivedIds ids = derivedIds;
+        if (ids != null) {
+            List<ImportedRow> resolvedRows;
+            do {
+                drainPipeline();
+                resolvedRows = ids.removeResolvedRows();
+                for (ImportedRow row : resolvedRows) {
+                    pipeline.addInput(row, row.length, () -> format.createEvent(ids.assignNextId(row)));
+                    waitForCapacity();
+                }
+            } while (!resolvedRows.isEmpty());
+            for (ImportedRow row : ids.listDeferredRows()) {
+                pipeline.addInput(row, row.length, () -> {
+                    throw ids.rejectDeferredRow(row);
+                });
+            }
         }
         return drainPipeline();
     }
@@ -99,7 +124,7 @@ public final class FileImporter {
         List<Map<String, Object>> rows = new ArrayList<>();
         for (int rowCount = 0; rowCount < maxRowCount && reader.advanceRow(); rowCount++) {
             try {
-                rows.add(describeValues(readValues(reader)));
+                rows.add(describeValues(readValues(reader, new ImportedRow(reader))));
             } catch (VelocityException rejection) {
                 listener.reportRejection(reader.getLineNumber(), rejection);
             }
@@ -132,14 +157,14 @@ public final class FileImporter {
         }
     }
 
-    private void rejectRow(long lineNumber, VelocityException cause) {
+    private void rejectRow(ImportedRow row, VelocityException cause) {
         if (derivedIds != null) {
-            derivedIds.addRefusedRow(lineNumber);
+            derivedIds.addRefusedRow(row);
         }
-        listener.reportRejection(lineNumber, cause);
+        listener.reportRejection(row.lineNumber, cause);
     }
 
-    private @Nullable Object[] readValues(RowReader reader) {
+    private @Nullable Object[] readValues(RowReader reader, ImportedRow importedRow) {
         if (derivedIds == null) {
             return parseRow(reader, reader.readRow());
         }
@@ -160,7 +185,7 @@ public final class FileImporter {
             derivedIds.addInvalidRow(reader.getLineNumber(), column -> parseColumn(reader, row, column));
             throw rejection;
         }
-        values[EventFormat.ID_COLUMN] = derivedIds.createId(reader.getLineNumber(), row, values);
+        derivedIds.assignId(importedRow, row, values);
         return values;
     }
 

@@ -19,7 +19,7 @@ final class HeaderMatcher {
         sourceNames.forEach(name -> knownNames.add(normalizeCell(name)));
         knownNames.remove("");
         knownNames.forEach(name -> firstCharacters.set(name.charAt(0)));
-        "\"-".chars().forEach(firstCharacters::set);
+        "\"-=".chars().forEach(firstCharacters::set);
     }
 
     boolean isSameHeader(List<String> cells) {
@@ -77,6 +77,6 @@ final class HeaderMatcher {
 
     /** After a byte order mark, the parser keeps the quotes of the first name. */
     private static String normalizeCell(String cell) {
-        return CsvHeader.normalizeName(cell.replace("\"", ""));
+        return CsvHeader.normalizeName(CsvRowReader.convertCell(cell).replace("\"", ""));
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nivaro.velocity.client.AppendResult;
+import com.nivaro.velocity.client.Event;
 import com.nivaro.velocity.ingest.EventFormat;
 import com.nivaro.velocity.ingest.IngestCounts;
 import com.nivaro.velocity.ingest.IntegerFormat;
@@ -13,6 +14,7 @@ import com.nivaro.velocity.ingest.TimeFormat;
 import com.nivaro.velocity.ingest.TimePattern;
 import com.nivaro.velocity.ingest.ValueFormat;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.Position;
 import com.nivaro.velocity.protocol.SchemaDescriptor;
 import com.nivaro.velocity.protocol.SchemaDescriptor.Field;
 import com.nivaro.velocity.protocol.SchemaDescriptor.FieldType;
@@ -22,11 +24,14 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -35,6 +40,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Each test sets the options that it needs. An input that ends with a file extension is a file in {@code inputs/}. */
 final class FileImporterTest implements FileImporter.Listener {
     private static final AppendResult APPLIED = new AppendResult(null, 0, null, null, Map.of(), List.of(), null, null);
+    private static final AppendResult DUPLICATE =
+            new AppendResult(null, 0, null, new Position(0, 1, 1), Map.of(), List.of(), null, null);
 
     private static final String HEADER = "id,card,merchant,amount\n";
 
@@ -239,6 +246,10 @@ final class FileImporterTest implements FileImporter.Listener {
                 "\nid,card,merchant,amount,country\nb1,c,m,1,FR",
                 "\nid,merchant,card,amount\nb1,m,c,1",
                 "\nid,shop,pan,cents\nb1,m,c,1",
+                "\nref,shop,pan,cents\nb1,m,c,1",
+                "\nRef #,Shop 2,PAN,Total (USD)\nb1,m,c,1",
+                "ref,shop,pan,cents\nb1,m,c,1",
+                "\n=\"id\",=\"merchant\",=\"card\",=\"amount\"\nb1,m,c,1",
                 "\nmerchant,card,id,amount,3ds\nm,c,b1,1,y",
                 "\n\ufeff\"merchant\",\"card\",\"id\",\"amount\"\nm,c,b1,1",
                 "id,merchant,card,amount\nb1,m,c,1"
@@ -276,6 +287,48 @@ final class FileImporterTest implements FileImporter.Listener {
         assertThat(readColumn(titles + HEADER + "a,card,ID,1\n" + repeatedHeader + "b,c,m,1", "id"))
                 .containsExactly("a", "b");
         assertThat(rejections).isEmpty();
+    }
+
+    @Test
+    void stopsAtAHeaderWithOtherNamesThatIsAValidRow() {
+        fields.set(2, new Field("amount", FieldType.STRING, true, false));
+        String csv = HEADER + "a1,4000,m,low\n".repeat(20) + "ref,shop,pan,level\nb1,m,4000,low";
+        assertThatThrownBy(() -> createImporter().importRows(openInput(csv)))
+                .hasMessageContainingAll("line 22 has a header that differs", "20 applied");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"a2,d,n,abc", "x,c,n,abc", "x,4000,n,abc", "x,t9k4,n,abc", "x,d,n,N/A", "Total,,,"})
+    void continuesAfterABadRowThatResemblesNoHeader(String badRow) throws IOException {
+        assertThat(readColumn(HEADER + "a1,c,m,1\n" + badRow + "\na3,c,m,1\nend,of,the,report", "id"))
+                .containsExactly("a1", "a3");
+        assertThat(rejections).hasSize(2);
+    }
+
+    @Test
+    void skipsAnEqualHeaderOfTextFormulas() throws IOException {
+        String repeatedHeader = HEADER.replaceAll("\\w+", "=\"$0\"");
+        assertThat(readColumn(HEADER + "a,c,m,1\n" + repeatedHeader + "b,c,m,1", "id"))
+                .containsExactly("a", "b");
+        assertThat(rejections).isEmpty();
+    }
+
+    @Test
+    void storesACorrectedRowThatEqualsLaterStoredOnes() throws IOException {
+        idColumnNames = List.of("merchant", "amount");
+        Map<String, String> fieldsById = new HashMap<>();
+        String csv = "card,merchant,amount,country\nc,m,%s,DE\nc,m,900,FR\nc,m,900,IT";
+
+        assertThat(importIntoMap(csv.formatted(90000), fieldsById)).isEqualTo(new IngestCounts(2, 0, 0, 1));
+        assertThat(importIntoMap(csv.formatted(900), fieldsById)).isEqualTo(new IngestCounts(1, 2, 0, 0));
+        assertThat(importIntoMap(csv.formatted(900), fieldsById)).isEqualTo(new IngestCounts(0, 3, 0, 0));
+        assertThat(rejections).hasSize(1);
+
+        assertThat(importIntoMap(csv.formatted(900).replace("IT", "ES"), fieldsById))
+                .as("a stored row with another value is no new event")
+                .isEqualTo(new IngestCounts(0, 1, 0, 2));
+        assertThat(fieldsById).hasSize(3);
+        assertThat(rejections).hasSize(3);
     }
 
     @Test
@@ -367,12 +420,35 @@ final class FileImporterTest implements FileImporter.Listener {
                 : new ByteArrayInputStream(input.getBytes(UTF_8));
     }
 
+    /** Stores the events of one card as a cluster does that refuses the amount 90000. */
+    private IngestCounts importIntoMap(String csv, Map<String, String> fieldsById) throws IOException {
+        return createImporter(event -> {
+                    String values = FieldSupport.EXTRACTION
+                            .fieldValue("fields", Object.class, event)
+                            .toString();
+                    if (values.contains("90000")) {
+                        return CompletableFuture.failedFuture(
+                                new VelocityException(ErrorCode.INVALID_INPUT, "amount exceeds max"));
+                    }
+                    String stored = fieldsById.putIfAbsent(event.getId(), values);
+                    return stored == null || stored.equals(values)
+                            ? CompletableFuture.completedFuture(stored == null ? APPLIED : DUPLICATE)
+                            : CompletableFuture.failedFuture(
+                                    new VelocityException(ErrorCode.IDENTITY_CONFLICT, "conflict"));
+                })
+                .importRows(openInput(csv));
+    }
+
     private FileImporter createImporter() {
+        return createImporter(_ -> {
+            appendCallback.run();
+            return appendResult;
+        });
+    }
+
+    private FileImporter createImporter(Function<Event, CompletableFuture<AppendResult>> appender) {
         return new FileImporter(
-                _ -> {
-                    appendCallback.run();
-                    return appendResult;
-                },
+                appender,
                 this::createSchema,
                 new EventFormat(createSchema(), "s", new ValueFormat(times, integers, strings), null),
                 new ImportOptions(UTF_8, sourceNames, true, hasQuotes, idColumnNames, 0),
