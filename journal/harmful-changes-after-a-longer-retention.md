@@ -6,7 +6,7 @@ An independent test of rules and limits removed a stream's retention, and then d
 
 **Fix.** Each partition reports the time up to which its events have expired, after the members that 0.2.0 reads, and `DeletedEvents` compares each window's cutoff with it.
 The retention that serves until the switch counts too. The metadata group sees no events; it assumes the shortest retention of the versions whose text it has.
-A Java program can thus still miss a retention that is older than the retained texts; the command cannot.
+A Java program could thus still miss a retention that is older than the retained texts, until [a later fix](retentions-of-compacted-versions.md).
 
 **Tests.** `SchemaEffectsTest.namesTheRiskOfEventsThatAnEarlierRetentionHasDeleted` and `SchemaHistoryTest.assumesThatARemovedRetentionHasDeletedEvents`.
 

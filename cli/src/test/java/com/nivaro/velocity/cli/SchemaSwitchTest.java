@@ -101,12 +101,14 @@ final class SchemaSwitchTest {
                                 .asInt())
                         .isEqualTo(2);
                 assertStatus("schema rollback", "applied");
+                assertRepeatedRollbackRefused();
                 waitForAnswers(oldRuleCount, clients);
                 assertThat(newRuleCount).hasValue(0);
 
                 assertStatus("schema apply --backfill " + newFile, "applied");
                 waitForAnswers(newRuleCount, clients);
                 assertStatus("schema rollback", "applied");
+                assertRepeatedRollbackRefused();
                 waitForAnswers(oldRuleCount, clients);
             } finally {
                 isStopped.set(true);
@@ -118,6 +120,12 @@ final class SchemaSwitchTest {
                         .at("/text")
                         .asString())
                 .isEqualTo(OLD_SCHEMA);
+    }
+
+    /** A retry after a lost answer must not roll back once more. */
+    private void assertRepeatedRollbackRefused() {
+        assertThat(runCommand("schema rollback", directory.resolve("cluster")).getError())
+                .contains("is itself a rollback", "--schema-version");
     }
 
     private void assertStatus(String command, String expectedStatus) {

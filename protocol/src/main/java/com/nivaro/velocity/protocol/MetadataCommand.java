@@ -77,10 +77,17 @@ public sealed interface MetadataCommand {
      */
     record ApplySchema(int baseVersion, String sourceName, SchemaSource source, Set<SchemaRisk> allowedRisks)
             implements MetadataCommand {
+        /** With a number, the {@code sourceName} of a rollback whose target the operator has not named. */
+        public static final String ROLLBACK_NAME_PREFIX = "the rollback to schema version ";
+
         private static final int CODE = 3;
 
         public ApplySchema(int baseVersion, String sourceName, SchemaSource source) {
             this(baseVersion, sourceName, source, Set.of());
+        }
+
+        public boolean isRollback() {
+            return sourceName.startsWith(ROLLBACK_NAME_PREFIX);
         }
 
         @Override

@@ -3,6 +3,7 @@ package com.nivaro.velocity.cli.admin;
 import com.nivaro.velocity.client.VelocityClient;
 import com.nivaro.velocity.processor.change.RollbackText;
 import com.nivaro.velocity.processor.schema.Schema;
+import com.nivaro.velocity.protocol.MetadataCommand;
 import com.nivaro.velocity.protocol.SchemaSource;
 import java.util.Locale;
 import java.util.Objects;
@@ -24,6 +25,17 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
     protected Output sendRequests(VelocityClient client) {
         SchemaState state = SchemaState.readState(client);
         Schema latest = state.latest();
+        if (version == null && latest.isRollback()) {
+            // A retry after a lost answer cannot be told from a second rollback.
+            throw new IllegalArgumentException(
+                    "schema version %s is itself a rollback, so nothing was changed; to wait for it, give %s %1$s, and to leave it, name %s"
+                            .formatted(
+                                    latest.getVersion(),
+                                    VERSION_OPTION,
+                                    latest.getRollbackVersion() == 0
+                                            ? "another version"
+                                            : "another version, such as " + latest.getRollbackVersion()));
+        }
         if (version == null && latest.getRollbackVersion() == 0) {
             throw new IllegalArgumentException(
                     "there is nothing to roll back: no version with other declarations is recorded; name one with "
@@ -45,6 +57,7 @@ final class SchemaRollbackCommand extends SchemaChangeCommand {
                     targetVersion,
                     VERSION_OPTION);
         }
-        return changeSchema(client, state, new SchemaSource(text, true), "schema version " + targetVersion);
+        String namePrefix = version == null ? MetadataCommand.ApplySchema.ROLLBACK_NAME_PREFIX : "schema version ";
+        return changeSchema(client, state, new SchemaSource(text, true), namePrefix + targetVersion);
     }
 }

@@ -1,20 +1,21 @@
 package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.PartitionWindows;
-import com.nivaro.velocity.processor.compiler.DeclaredRetentions;
 import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.window.TimeWindow;
 import com.nivaro.velocity.protocol.SchemaProgress;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Tells whether a backfill can find all events of a window. Each method takes a stream as the next version declares it.
  *
  * @param partitions the stored data; if it is empty, the worst case is assumed
- * @param formerRetentions for that case, the shortest retention that each stream name has had
+ * @param formerRetentions for that case, the shortest retention that each stream has had
  */
-record DeletedEvents(Schema before, List<SchemaProgress> partitions, DeclaredRetentions formerRetentions) {
+record DeletedEvents(
+        Schema before, List<SchemaProgress> partitions, ToLongFunction<StreamDefinition> formerRetentions) {
     /** The time from a check until the partitions have the version. */
     private static final long CHANGE_MILLIS = 1000;
 
@@ -27,7 +28,7 @@ record DeletedEvents(Schema before, List<SchemaProgress> partitions, DeclaredRet
     /** Returns whether {@code window} covers a time up to which any retention has deleted events. */
     boolean coversDeletedEvents(TimeWindow window, StreamDefinition declared) {
         if (partitions.isEmpty()) {
-            return exceedsMillis(window, formerRetentions.findShortestMillis(declared.name()));
+            return exceedsMillis(window, formerRetentions.applyAsLong(declared));
         }
         return partitions.stream()
                 .filter(partition -> partition.purgedStreamIds().contains(declared.id()))

@@ -2,7 +2,6 @@ package com.nivaro.velocity.processor.change;
 
 import com.nivaro.velocity.processor.aggregate.Column;
 import com.nivaro.velocity.processor.aggregate.KeyWindows;
-import com.nivaro.velocity.processor.compiler.DeclaredRetentions;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.definition.DecisionDefinition;
 import com.nivaro.velocity.processor.definition.KeyDefinition;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +36,16 @@ public final class SchemaEffects {
 
     /** {@code partitions} describes the stored data. If it is empty, the worst case is assumed. */
     public SchemaEffects(Schema before, Schema after, Set<SchemaRisk> allowedRisks, List<SchemaProgress> partitions) {
-        this(before, after, allowedRisks, partitions, new DeclaredRetentions(List.of()));
+        this(before, after, allowedRisks, partitions, _ -> StreamDefinition.NO_RETENTION);
     }
 
-    /** {@code formerRetentions} has the shortest retention that each stream name has had, for the worst case. */
+    /** {@code formerRetentions} has the shortest retention that each stream has had, for the worst case. */
     public SchemaEffects(
             Schema before,
             Schema after,
             Set<SchemaRisk> allowedRisks,
             List<SchemaProgress> partitions,
-            DeclaredRetentions formerRetentions) {
+            ToLongFunction<StreamDefinition> formerRetentions) {
         deletedEvents = new DeletedEvents(before, partitions, formerRetentions);
         this.before = before;
         this.after = after;

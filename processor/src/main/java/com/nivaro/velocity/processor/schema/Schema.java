@@ -174,6 +174,30 @@ public final class Schema {
                 || version == revision.extension().earlierRollbackVersion();
     }
 
+    /** Returns whether {@link #withRollbackMark} has marked this version. */
+    public boolean isRollback() {
+        return revision.extension().isRollback();
+    }
+
+    /** Marks a new version as a rollback that named no target. The first feature level cannot store the mark. */
+    public Schema withRollbackMark() {
+        return withExtension(revision.extension().withRollbackMark());
+    }
+
+    /** Returns, by stream id, the shortest retention of any version. It is empty before {@link #withFormerRetentions}. */
+    public List<Long> getShortestRetentionMillis() {
+        return revision.extension().shortestRetentionMillis();
+    }
+
+    /**
+     * Makes a new version and its successors record the shortest retentions, which the first feature level cannot.
+     *
+     * @param formerMillis by stream id, those of the earlier versions
+     */
+    public Schema withFormerRetentions(List<Long> formerMillis) {
+        return withExtension(revision.extension().withRetentions(formerMillis, getDeclaredStreams()));
+    }
+
     /** Returns whether the decision ids of the stream's guarded appends follow from its name. This never changes. */
     public boolean hasNamedDecisionIds(int streamId) {
         return revision.extension().namedStreamIds().contains(streamId);
@@ -241,6 +265,10 @@ public final class Schema {
 
     public boolean hasRetention() {
         return getStreams().stream().anyMatch(StreamDefinition::hasRetention);
+    }
+
+    private Schema withExtension(RevisionExtension extension) {
+        return createRevision(source, revision.withExtension(extension), firstVersion);
     }
 
     private Schema decodeRevision(SchemaSource stored) {

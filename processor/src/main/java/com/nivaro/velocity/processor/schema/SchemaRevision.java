@@ -75,6 +75,11 @@ record SchemaRevision(
                 version, number, backfillNumber, rollbackVersion, serving, pending, history, extension, newNextNumber);
     }
 
+    SchemaRevision withExtension(RevisionExtension newExtension) {
+        return new SchemaRevision(
+                version, number, backfillNumber, rollbackVersion, serving, pending, history, newExtension, nextNumber);
+    }
+
     CompiledSchema getDeclared() {
         return pending == null ? serving : pending;
     }
@@ -82,8 +87,9 @@ record SchemaRevision(
     /** Returns the next version, which is pending if it has to wait for aggregates. It replaces a pending one. */
     SchemaRevision addVersion(CompiledSchema compiled, boolean backfills, SuccessorRules rules) {
         CompiledSchema declared = adoptSpellings(compiled);
-        RevisionExtension nextExtension = extension.addVersion(
-                rules, serving.streams().size(), declared.streams().size());
+        RevisionExtension nextExtension = extension
+                .addVersion(rules, serving.streams().size(), declared.streams().size())
+                .withRetentions(extension.shortestRetentionMillis(), declared.streams());
         Transition transition = new Transition(serving.streams(), declared.streams());
         if (transition.listAwaitedKeys(history).isEmpty()) {
             return addServingVersion(declared, backfills, nextExtension);

@@ -1,7 +1,6 @@
 package com.nivaro.velocity.server.metadata;
 
 import com.nivaro.velocity.processor.change.SchemaEffects;
-import com.nivaro.velocity.processor.compiler.DeclaredRetentions;
 import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.definition.AggregateDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
@@ -106,8 +105,17 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
         if (idRefusal != null) {
             throw createRefusal(command.sourceName() + ": " + idRefusal);
         }
-        new SchemaEffects(latest, next, command.allowedRisks(), List.of(), new DeclaredRetentions(state.schemas()))
+        FormerRetentions retentions = new FormerRetentions(state.schemas(), latest);
+        new SchemaEffects(latest, next, command.allowedRisks(), List.of(), retentions::findShortestMillis)
                 .requireAllowed();
+        if (mayCompactText(state.schemas())) {
+            next = next.withFormerRetentions(latest.getStreams().stream()
+                    .map(retentions::findShortestMillis)
+                    .toList());
+        }
+        if (command.isRollback()) {
+            next = next.withRollbackMark();
+        }
         return next.isPending() && command.allowedRisks().contains(SchemaRisk.REFUSALS) ? next.completeSwitch() : next;
     }
 
@@ -117,6 +125,12 @@ public record SchemaCommands(Schema knownSchema, boolean hasSecret) {
                 .flatMap(key -> key.aggregates().stream())
                 .map(AggregateDefinition::filter)
                 .anyMatch(filter -> filter != null && filter.usesStandardComparisons());
+    }
+
+    /** Returns false if {@link #compactVersions} keeps every text once a version is added to {@code sources}. */
+    private static boolean mayCompactText(List<SchemaSource> sources) {
+        return sources.size() >= MAX_RETAINED_TEXT_COUNT
+                || sources.stream().mapToLong(source -> source.text().length()).sum() > MAX_RETAINED_TEXT_LENGTH;
     }
 
     /** A new partition starts at version 1, which therefore stays whole. */
