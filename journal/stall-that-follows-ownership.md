@@ -9,7 +9,7 @@ An independent check at 40,000 authorizations/s, on machines that were short of 
 [The stall meter](stalls.md) counts the time that a shard waits for a CPU. An owner does more work than a follower, so on a busy machine it can stall for over 25% while its followers stay under 12%. After the handover
 the roles are swapped, and so are the stalls. In a model in which only the owner stalls, one partition went through 147 epochs in 2 minutes.
 
-The original run was not repeated, so this is a mechanism that produces such a rate, and not a proof that it was the one. It does not explain the 51 s.
+The original run was not repeated, so this is a mechanism that produces such a rate, and not a proof that it was the one. It does not explain the 51 s; [failed elections](elections-on-slow-machines.md) can.
 
 ## Fix
 
@@ -21,4 +21,4 @@ A replica that hands over while it stalls, also back to the preferred owner, goe
 
 ## Cost
 
-After a real stall has ended, its partitions return up to 10 s later, or up to 160 s after repeated ones. Failover is unaffected, because a stall is the lowest penalty.
+After a real stall has ended, its partitions return up to 10 s later, or up to 160 s after repeated ones. Failover is unaffected, because a stall is the lowest penalty. The 160 s were [later cut to 40 s](ownership-on-busy-machines.md).
