@@ -74,6 +74,7 @@ public final class ClusterClock {
     /** When a step of the wall clocks became the only reason for the dispute. */
     private long stepDisputedSinceNanos = UNKNOWN;
 
+    private long peerContinuityMillis;
     private boolean isKnown;
     private boolean isDisputed;
     private boolean isUnanimous;
@@ -129,6 +130,7 @@ public final class ClusterClock {
             clockCount++;
         }
         isKnown = false;
+        peerContinuityMillis = 0;
         isUnanimous = clockCount == ClusterLayout.ZONE_COUNT && highest - lowest <= AGREEMENT_MILLIS;
         observesJump = false;
         if (clockCount == 1) {
@@ -173,6 +175,11 @@ public final class ClusterClock {
     /** Returns a time that only really elapsed time advances. Only differences between two results have a meaning. */
     public long getElapsedMillis() {
         return elapsedTime.getMillis();
+    }
+
+    /** Returns for how long the clocks of both other zones have run without a step, or 0 unless they agree with cluster time. */
+    public long getPeerContinuityMillis() {
+        return peerContinuityMillis;
     }
 
     /** Returns whether recent samples support {@link #getTimeMillis}. */
@@ -279,6 +286,7 @@ public final class ClusterClock {
                 continuousMillis = Math.min(continuousMillis, isContinuous ? sample.step.ageMillis() : 0);
             }
         }
+        peerContinuityMillis = continuousMillis;
         elapsedTime.compareWithPeers(timeMillis, continuousMillis);
     }
 }

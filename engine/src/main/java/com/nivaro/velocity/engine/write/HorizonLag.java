@@ -30,6 +30,12 @@ public final class HorizonLag {
     public void update(TimeSteps steps, long logTime) {
         RetentionHorizon horizon = steps.getHorizon();
         long time = horizon.getTime(logTime);
+        // The peers have measured the time since the last entry, which this replica has not if it started later.
+        if (logTime > 0
+                && clock.getTimeMillis() > logTime
+                && clock.getTimeMillis() - logTime <= clock.getPeerContinuityMillis()) {
+            time += clock.getTimeMillis() - logTime;
+        }
         if (horizon.getLagMillis() > 0) {
             time = Math.max(time, steps.findCatchUpTime());
         }

@@ -3,7 +3,6 @@ package com.nivaro.velocity.engine.write;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.engine.context.ShardContext;
 import com.nivaro.velocity.engine.host.FakeShardHost;
 import com.nivaro.velocity.processor.PartitionState;
@@ -62,7 +61,6 @@ class HorizonLagTest {
     }
 
     @Test
-    @ExpectedToFail(message = "lag after a restart beside running peers")
     void addsNoLagForIdleTimeThatOnlyItsPeersHaveMeasured() {
         runForMillis(1_000);
         long peerUptimeMillis = peerAgeMillis + HOUR;
@@ -74,6 +72,17 @@ class HorizonLagTest {
         assertThat(horizon.getLagMillis())
                 .as("lag after a restart beside running peers")
                 .isZero();
+    }
+
+    @Test
+    void addsLagForAGapThatBeganBeforeItsPeersStarted() {
+        host.advanceClocks(DAY);
+        context = host.createContext();
+        lag = new HorizonLag(context.clock());
+        peerAgeMillis = HOUR;
+        runForMillis(0);
+
+        assertThat(horizon.getLagMillis()).isEqualTo(DAY - RetentionHorizon.MAX_UNLOGGED_MILLIS);
     }
 
     @Test
