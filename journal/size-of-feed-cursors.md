@@ -8,11 +8,13 @@
 
 **Fix.** The partitions that a shard owns share one id (`TimelineIds`). Cursors and marks compare ids only within a partition, and a partition never gets one twice. No format changes.
 
-**Not fixed.** A cursor still has a count for each timeline and partition with outcomes, since a later restore can bring an earlier timeline back. With thousands of partitions that can exceed the
-32 KiB of a request line. `CursorSizeTest` shows it, and is expected to fail.
+**Second fix.** A cursor still has a count for each timeline and partition with outcomes. With thousands of partitions that exceeded the 32 KiB of a request line after one loss.
+The counts are independent, a later restore can bring any timeline back, and a restored cluster cannot keep them for the consumer, so no encoding bounds the size.
+`LongLineDecoder` therefore accepts lines of 4 MiB, which also admits a token of all partitions. That is more than 100 restores or losses with the largest number of partitions.
+A line precedes its credential, so long lines have their own 16 MiB, and cannot take the budget of bodies.
 
-**Test.** `TimelineIdsTest`.
+**Tests.** `TimelineIdsTest`, `LongLineDecoderTest`, and `CursorSizeTest`, which failed before the second fix. It once compared a cursor's length with the old limit, and now sends such cursors to a node.
 
-**Cost.** None.
+**Cost.** Each request with such a line needs a new connection.
 
 **Run.** With the fix, one run of the original case on real nodes got a cursor of 404 characters after three losses, instead of 34,898.

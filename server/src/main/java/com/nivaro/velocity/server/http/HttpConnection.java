@@ -2,6 +2,7 @@ package com.nivaro.velocity.server.http;
 
 import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.MonotonicClock;
+import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.server.tls.NodeTls;
 import com.nivaro.velocity.transport.TlsHandlers;
@@ -153,6 +154,10 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         Throwable cause = part.decoderResult().cause();
+        if (cause instanceof VelocityException) {
+            sendResponse(context, head, Problem.fromFailure(cause));
+            return;
+        }
         boolean tooLong = cause instanceof TooLongHttpLineException || cause instanceof TooLongHttpHeaderException;
         sendResponse(
                 context,

@@ -15,8 +15,6 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.netty.handler.codec.http.HttpDecoderConfig;
-import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
@@ -25,6 +23,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -34,8 +33,6 @@ import org.slf4j.LoggerFactory;
 public final class HttpGateway implements AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpGateway.class);
     private static final int MAX_IN_FLIGHT_REQUESTS = 131_072;
-    private static final int MAX_REQUEST_LINE_BYTES = 32 * 1024;
-    private static final int MAX_HEADER_BYTES = 16 * 1024;
     private static final int IDLE_TIMEOUT_SECONDS = 300;
     private static final Duration TRANSFER_TIMEOUT = Duration.ofSeconds(30);
     private static final long MAX_BUFFERED_BYTES = 128 * 1024 * 1024;
@@ -196,6 +193,7 @@ public final class HttpGateway implements AutoCloseable {
         private final ApiHandler api;
         private final BufferBudget budget;
         private final @Nullable NodeTls tls;
+        private final AtomicLong longLineBytes = new AtomicLong();
 
         ConnectionInitializer(ApiHandler api, BufferBudget budget, @Nullable NodeTls tls) {
             this.api = api;
@@ -208,15 +206,11 @@ public final class HttpGateway implements AutoCloseable {
             if (tls != null) {
                 channel.pipeline().addLast(tls.createHttpHandler());
             }
-            HttpDecoderConfig config = new HttpDecoderConfig()
-                    .setMaxInitialLineLength(MAX_REQUEST_LINE_BYTES)
-                    .setMaxHeaderSize(MAX_HEADER_BYTES)
-                    .setMaxChunkSize(64 * 1024);
             channel.pipeline()
                     .addLast(
                             // Input does not count as activity, so a caller cannot keep a connection by sending slowly.
                             new IdleStateHandler(0, IDLE_TIMEOUT_SECONDS, 0),
-                            new HttpRequestDecoder(config),
+                            new LongLineDecoder(longLineBytes),
                             new HttpConnection(api, budget, tls != null));
         }
     }
