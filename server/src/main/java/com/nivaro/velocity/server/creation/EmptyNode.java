@@ -68,6 +68,15 @@ public final class EmptyNode implements ConnectionRouter {
     }
 
     public synchronized String describeProblem() {
+        if (isRestored && hasLostMap()) {
+            return "node %s has an old disk, and waits for a node that has the cluster map. If all disks are lost, run `velocity restore`"
+                    .formatted(config.nodeId());
+        }
+        if (isRestored && disk.hasMarker()) {
+            return ("node %s was restored under a cluster_id with which it has already run, and waits until every configured"
+                            + " node has started. To start with a majority, restore the nodes under a new cluster_id")
+                    .formatted(config.nodeId());
+        }
         if (isRestored) {
             return "node %s was restored from a backup, and waits until a majority of the configured nodes has started"
                     .formatted(config.nodeId());
@@ -157,13 +166,22 @@ public final class EmptyNode implements ConnectionRouter {
 
     private RestoreAnswer runRestoreStep(int senderId, FoundingStep step) {
         if (snapshot != null
+                || hasLostMap()
                 || (step.kind() == FoundingStep.Kind.LOCK && !restoreLock.tryAcquire(senderId, step.incarnation()))) {
             return RestoreAnswer.REFUSED;
         }
         if (step.kind() == FoundingStep.Kind.UNLOCK) {
             restoreLock.release(senderId, step.incarnation());
         }
-        return isRestored ? RestoreAnswer.RESTORED : RestoreAnswer.NOT_RESTORED;
+        if (!isRestored) {
+            return RestoreAnswer.NOT_RESTORED;
+        }
+        return disk.hasMarker() ? RestoreAnswer.RESTORED_AGAIN : RestoreAnswer.RESTORED;
+    }
+
+    /** Returns whether the node has run, and its disk is empty or old although no restore has replaced it. */
+    private boolean hasLostMap() {
+        return disk.hasMarker() && !(isRestored && disk.hasClearedMarker());
     }
 
     private void runCreationStep(FoundingStep step) {

@@ -44,6 +44,11 @@ public record FounderDisk(NodeConfig config, DataDirectory directory) {
         return !isPrepared() && Files.exists(getMarkerFile());
     }
 
+    /** Returns whether {@code velocity restore} has filled a directory for this node since it last ran. */
+    boolean hasClearedMarker() {
+        return MarkerFile.isCleared(getMarkerFile());
+    }
+
     public boolean isPrepared() {
         return Files.exists(getFounderFile());
     }

@@ -33,8 +33,10 @@ public record FoundingStep(Kind kind, long incarnation) {
     enum RestoreAnswer {
         NOT_RESTORED(0),
         RESTORED(1),
-        /** Another node holds the lock, or this one has a map. */
-        REFUSED(2);
+        /** Another node holds the lock, or this one has a map, or has run and has not been restored since. */
+        REFUSED(2),
+        /** Restored after it has run under the same configured cluster id. */
+        RESTORED_AGAIN(3);
 
         final long code;
 

@@ -70,7 +70,7 @@ public final class RestoredMap {
         attemptId = clusterId.getMostSignificantBits();
         Map<NodeAddress, RestoreAnswer> grants = sendStep(Kind.LOCK, stepSender);
         grants.values().removeIf(answer -> answer == RestoreAnswer.REFUSED);
-        if (!isMajority(grants)) {
+        if (!isMajority(grants) || mayHaveIncarnation(grants)) {
             return null;
         }
         // The id of the attempt verifies the nodes that granted it. All others count as lost once their partitions
@@ -83,6 +83,7 @@ public final class RestoredMap {
                 .filter(node -> node.id() < config.nodeId())
                 .toList();
         if (!isMajority(answers)
+                || mayHaveIncarnation(answers)
                 || lowerNodes.stream()
                         .anyMatch(node ->
                                 answers.getOrDefault(node, RestoreAnswer.NOT_RESTORED) != RestoreAnswer.NOT_RESTORED)) {
@@ -93,13 +94,21 @@ public final class RestoredMap {
                 || MonotonicClock.nanoTime() - eligibleSinceNanos > ABSENCE_TIMEOUT.toNanos();
     }
 
+    /** If one node has run under the configured id, any node that does not answer may hold acknowledged writes. */
+    private boolean mayHaveIncarnation(Map<NodeAddress, RestoreAnswer> answers) {
+        return answers.containsValue(RestoreAnswer.REFUSED)
+                || (answers.containsValue(RestoreAnswer.RESTORED_AGAIN)
+                        && answers.size() < config.layout().getNodes().size());
+    }
+
     private boolean isMajority(Map<NodeAddress, RestoreAnswer> answers) {
         return 2 * answers.size() > config.layout().getNodes().size();
     }
 
     private boolean coversTwoZones(Map<NodeAddress, RestoreAnswer> answers) {
         return config.layout().getNodes().stream()
-                        .filter(node -> answers.get(node) != RestoreAnswer.RESTORED)
+                        .filter(node -> answers.get(node) != RestoreAnswer.RESTORED
+                                && answers.get(node) != RestoreAnswer.RESTORED_AGAIN)
                         .map(NodeAddress::zone)
                         .distinct()
                         .count()

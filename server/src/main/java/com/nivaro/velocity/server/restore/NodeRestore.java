@@ -237,6 +237,9 @@ public final class NodeRestore {
             throws IOException {
         var checkpoints = new NodeRecovery.Checkpoints(partitions, Map.of());
         MetadataSnapshot metadata = writeMetadata(config, directory);
+        Path marker = MarkerFile.getPath(config.layout().getClusterId(), config.nodeId());
+        // Opening the log creates a marker.
+        boolean hasRun = Files.exists(marker);
         try (WriteAheadLog log = NodeRecovery.openLog(config, directory.getLogDirectory(), checkpoints, metadata)) {
             ShardLog shard = log.openShard(Runnable::run, () -> {});
             partitions.forEach((partition, stored) -> RestoredReplicas.initializeLog(
@@ -247,7 +250,11 @@ public final class NodeRestore {
             }
             shard.submitBatch();
         }
-        // Without its marker, the node compares its disk with those of its peers when it starts.
-        Files.deleteIfExists(MarkerFile.getPath(config.layout().getClusterId(), config.nodeId()));
+        // The node compares its disk with those of its peers, which may still run the incarnation that it was in.
+        if (hasRun) {
+            MarkerFile.clearContent(marker);
+        } else {
+            Files.deleteIfExists(marker);
+        }
     }
 }

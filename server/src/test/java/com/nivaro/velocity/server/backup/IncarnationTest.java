@@ -17,8 +17,17 @@ import com.nivaro.velocity.protocol.ErrorCode;
 import com.nivaro.velocity.protocol.Token;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.server.InProcessCluster;
+import com.nivaro.velocity.server.config.DataDirectory;
 import com.nivaro.velocity.server.config.NodeConfig;
+import com.nivaro.velocity.server.config.NodeIdentity;
+import com.nivaro.velocity.server.creation.EmptyNode;
+import com.nivaro.velocity.server.creation.FounderDisk;
+import com.nivaro.velocity.server.creation.NodeCalls;
+import com.nivaro.velocity.server.creation.RestoredMap;
+import com.nivaro.velocity.server.network.peer.NodeHello;
 import com.nivaro.velocity.server.restore.StoredBackups;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -30,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -78,6 +88,8 @@ final class IncarnationTest {
                 cluster.stopAllNodes();
                 for (int nodeId : InProcessCluster.NODE_IDS) {
                     cluster.deleteData(nodeId, "");
+                    // On machines that have run this configuration, two zones would wait for the third.
+                    cluster.deleteMarker(nodeId);
                 }
                 restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
                 startNodes(cluster, List.of(3, 2));
@@ -106,6 +118,64 @@ final class IncarnationTest {
     }
 
     @Test
+    void foundsNoSecondIncarnationWithANodeThatHasNeverStarted() throws Exception {
+        Path backups = createBackup();
+        Path restored = Files.createDirectory(directory.resolve("restored"));
+        UUID configuredId = new StoredBackups(backups).openBackup(null).createClusterId();
+        try (var cluster = new InProcessCluster(restored, "", configuredId)) {
+            cluster.disableFounding();
+            restoreNodes(cluster, backups, List.of(2));
+            Path oldDisk = Files.move(restored.resolve("data-2"), restored.resolve("old-disk"));
+            restoreNodes(cluster, backups, InProcessCluster.NODE_IDS);
+            assertThat(canFoundIncarnation(cluster, List.of(1, 2))).isTrue();
+            startNodes(cluster, List.of(2, 3));
+            cluster.stopAllNodes();
+            SoftAssertions softly = new SoftAssertions();
+
+            cluster.deleteData(2, "");
+            Files.move(oldDisk, restored.resolve("data-2"));
+            softly.assertThat(canFoundIncarnation(cluster, List.of(1, 2)))
+                    .as("with an old disk")
+                    .isFalse();
+
+            for (int restoreCount = 1; restoreCount <= 2; restoreCount++) {
+                cluster.deleteData(2, "");
+                restoreNodes(cluster, backups, List.of(2));
+                softly.assertThat(canFoundIncarnation(cluster, List.of(1, 2)))
+                        .as("after %s more restores", restoreCount)
+                        .isFalse();
+            }
+
+            cluster.deleteData(3, "");
+            restoreNodes(cluster, backups, List.of(3));
+            softly.assertThat(canFoundIncarnation(cluster, InProcessCluster.NODE_IDS))
+                    .as("with all nodes")
+                    .isTrue();
+            softly.assertAll();
+        }
+    }
+
+    /** Runs one round of node 1, in which only {@code waitingNodeIds} answer. */
+    private static boolean canFoundIncarnation(InProcessCluster cluster, List<Integer> waitingNodeIds)
+            throws IOException {
+        return new RestoredMap(cluster.loadConfig(1)).findWinningProposal((node, step) -> {
+                    if (!waitingNodeIds.contains(node.id())) {
+                        throw new VelocityException(
+                                ErrorCode.NO_QUORUM, "node %s does not answer".formatted(node.id()));
+                    }
+                    NodeConfig config = cluster.loadConfig(node.id());
+                    try (DataDirectory data =
+                            DataDirectory.open(config.dataDirectory(), NodeIdentity.fromConfig(config))) {
+                        NodeCalls calls = new NodeCalls(new NodeHello(config, new byte[0]), null);
+                        return new EmptyNode(new FounderDisk(config, data), calls).sendStep(node, step);
+                    } catch (IOException failure) {
+                        throw new UncheckedIOException(failure);
+                    }
+                })
+                != null;
+    }
+
+    @Test
     void countsAReplicaSetAsLostIfItIsRestoredAgainWhileItsIncarnationRuns() throws Exception {
         loseOneReplicaSet((client, keptOutcomes) -> assertThat(keptOutcomes).allMatch(outcome -> {
             int number = parseRefundNumber(outcome);
@@ -126,12 +196,7 @@ final class IncarnationTest {
                 .isEmpty());
     }
 
-    private static int parseRefundNumber(DecisionResult outcome) {
-        return Integer.parseInt(outcome.idempotencyKey().substring("refund-".length()));
-    }
-
-    /** {@code finalCheck} gets the outcomes that the other replica set has kept. */
-    private void loseOneReplicaSet(BiConsumer<VelocityClient, List<DecisionResult>> finalCheck) throws Exception {
+    private Path createBackup() throws Exception {
         Path backups = directory.resolve("backups");
         try (var source = new InProcessCluster(Files.createDirectory(directory.resolve("source")), "")) {
             source.startAllNodes();
@@ -140,6 +205,16 @@ final class IncarnationTest {
                 new BackupRun(client, backups, new BackupRun.Options(null, 1L << 40, _ -> {})).takeBackup();
             }
         }
+        return backups;
+    }
+
+    private static int parseRefundNumber(DecisionResult outcome) {
+        return Integer.parseInt(outcome.idempotencyKey().substring("refund-".length()));
+    }
+
+    /** {@code finalCheck} gets the outcomes that the other replica set has kept. */
+    private void loseOneReplicaSet(BiConsumer<VelocityClient, List<DecisionResult>> finalCheck) throws Exception {
+        Path backups = createBackup();
         UUID configuredId = new StoredBackups(backups).openBackup(null).createClusterId();
         try (var cluster =
                 new InProcessCluster(Files.createDirectory(directory.resolve("restored")), "", configuredId)) {

@@ -67,6 +67,23 @@ public final class MarkerFile {
         partitions.forEach(partition -> marker.setVerified(partition, true));
     }
 
+    /** Truncates an existing marker. It then shows that the node has run, and vouches for no disk. */
+    public static void clearContent(Path path) throws IOException {
+        if (Files.exists(path)) {
+            FileChannel.open(
+                            path,
+                            StandardOpenOption.WRITE,
+                            StandardOpenOption.TRUNCATE_EXISTING,
+                            LinkOption.NOFOLLOW_LINKS)
+                    .close();
+        }
+    }
+
+    /** Returns whether no log has opened the marker since {@link #clearContent}. */
+    public static boolean isCleared(Path path) {
+        return Files.exists(path) && path.toFile().length() == 0;
+    }
+
     static MarkerFile open(Path path) throws IOException {
         return open(path, BOOT_ID_FILE);
     }
