@@ -9,15 +9,15 @@ guarded appends. A feed consumer saw 40 decision ids for 20 payouts, and so paid
 The record key also has the hash of a sensitive primary key, and a restore accepts another secret while the backup has no sensitive field.
 
 **Fix.**
-- A stream that a later schema version adds at the second feature level hashes its name instead. The revision lists those streams, and each stored outcome has a flag, so no acknowledged id
+- A stream that a later schema version adds, in a cluster that began at the second feature level, hashes its name instead. The revision lists those streams, and each stored outcome has a flag, so no acknowledged id
   changes. The streams of version 1 are in every backup, and keep their numbers.
-- A backup records whether its cluster had the second level. If not, the streams that it lacks had numbered ids, so the restored cluster goes on numbering until its own first backup (`RestoreOrigin`, `DecisionIdRules`).
+- Any other cluster [goes on numbering](decision-ids-across-feature-levels.md), and each backup records which rule its cluster has (`RestoreOrigin`, `DecisionIdRules`).
 - A cluster that was restored with another secret refuses a new stream with a sensitive primary key until its own first backup.
 
 The ids of other decisions follow from the idempotency key alone. Cursors and hash keys already use the stream's name.
 
-**Limits.** A stream that was added before `upgrade finalize` keeps ids from its number, so if the backup lacks it, the lost versions must be applied in their order. A stream that was added after the
-finalization keeps its ids only through a backup from after the finalization. No rule can avoid this: those ids were acknowledged with a number, and the order that gave it is in nothing that the restore has.
+**Limits.** A stream that was added before `upgrade finalize` keeps ids from its number, so if the backup lacks it, the lost versions must be applied in their order.
+No rule can avoid this: those ids were acknowledged with a number, and the order that gave it is in nothing that the restore has.
 `AppendDecisionIdTest` has this case, as expected to fail.
 
 **Tests.** `AppendDecisionIdTest`, which failed before, and three cases of `SchemaHistoryTest` for the choice of the rule.

@@ -7,8 +7,8 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
  * What the backup of a restored cluster says about the decision ids of the streams that it lacks. An operator adds those
  * again, and a repeated guarded append must then get its old id.
  *
- * @param hasNumberedDecisionIds whether the backup is from before the second feature level, when such ids followed
- *     from a stream's id
+ * @param hasNumberedDecisionIds whether this cluster, or one that it was restored from, has run at the first feature
+ *     level. Such ids then follow from a stream's id, as a restore of a backup from that level must assume
  * @param hasOtherSecret whether the cluster that was backed up had another secret, and so other hashes of keys
  */
 public record RestoreOrigin(boolean hasNumberedDecisionIds, boolean hasOtherSecret) {

@@ -35,4 +35,11 @@ public final class SchemaCompiler {
         }
         return new CompiledSchema(List.copyOf(streams), root.computeFingerprint(), document.listDefects());
     }
+
+    /** Returns the names in the order of {@code yamlText}, or throws {@link SchemaException}. */
+    public static List<String> listStreamNames(String yamlText) {
+        return YamlValue.parse(yamlText, new SchemaDocument("schema", false)).getMembersOf("streams").stream()
+                .map(YamlValue::name)
+                .toList();
+    }
 }

@@ -16,14 +16,16 @@ import java.util.List;
  * What a backup records about its cluster, apart from the partitions. It never holds the secret itself.
  *
  * @param isSecondLevel whether the cluster had that feature level; otherwise release 0.2.0 can read the settings
+ * @param hasNumberedDecisionIds see {@link RestoreOrigin}; always true at the first level
  */
-public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas, boolean isSecondLevel) {
+public record BackupSettings(
+        long secretFingerprint, List<SchemaSource> schemas, boolean isSecondLevel, boolean hasNumberedDecisionIds) {
     private static final int FORMAT_VERSION = 2;
     private static final int SECOND_LEVEL_FORMAT_VERSION = 3;
 
     /** Returns the settings that a node sends. {@link #withMetadata} completes them. */
     public BackupSettings(long secretFingerprint, List<SchemaSource> schemas) {
-        this(secretFingerprint, schemas, false);
+        this(secretFingerprint, schemas, false, true);
     }
 
     public static BackupSettings decode(byte[] encoded) {
@@ -34,7 +36,10 @@ public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas,
                     .formatted(version, FORMAT_VERSION, SECOND_LEVEL_FORMAT_VERSION));
         }
         BackupSettings settings = new BackupSettings(
-                reader.readLong(), reader.readList(SchemaSource::read), version == SECOND_LEVEL_FORMAT_VERSION);
+                reader.readLong(),
+                reader.readList(SchemaSource::read),
+                version == SECOND_LEVEL_FORMAT_VERSION,
+                version == FORMAT_VERSION || reader.readBoolean());
         reader.requireEnd();
         if (settings.schemas.isEmpty()) {
             throw new MalformedDataException("the backup's settings have no schema");
@@ -53,24 +58,32 @@ public record BackupSettings(long secretFingerprint, List<SchemaSource> schemas,
     }
 
     public BackupSettings withSchemas(List<SchemaSource> newSchemas) {
-        return new BackupSettings(secretFingerprint, newSchemas, isSecondLevel);
+        return new BackupSettings(secretFingerprint, newSchemas, isSecondLevel, hasNumberedDecisionIds);
     }
 
-    BackupSettings withMetadata(MetadataState state) {
+    public BackupSettings withMetadata(MetadataState state) {
+        boolean hasSecondLevel = state.featureLevels().activeLevel() >= FeatureRange.SECOND_LEVEL;
         return new BackupSettings(
-                secretFingerprint, state.schemas(), state.featureLevels().activeLevel() >= FeatureRange.SECOND_LEVEL);
+                secretFingerprint,
+                state.schemas(),
+                hasSecondLevel,
+                !hasSecondLevel || state.serviceHistory().restoreOrigin().hasNumberedDecisionIds());
     }
 
     /** Describes this backup for a cluster whose secret has {@code restoredFingerprint}. No secret has 0. */
     public RestoreOrigin createOrigin(long restoredFingerprint) {
-        return new RestoreOrigin(!isSecondLevel, secretFingerprint != 0 && secretFingerprint != restoredFingerprint);
+        return new RestoreOrigin(
+                hasNumberedDecisionIds, secretFingerprint != 0 && secretFingerprint != restoredFingerprint);
     }
 
     public byte[] encode() {
-        return new ByteWriter()
+        ByteWriter writer = new ByteWriter()
                 .writeByte(isSecondLevel ? SECOND_LEVEL_FORMAT_VERSION : FORMAT_VERSION)
                 .writeLong(secretFingerprint)
-                .writeList(schemas, SchemaSource::write)
-                .toByteArray();
+                .writeList(schemas, SchemaSource::write);
+        if (isSecondLevel) {
+            writer.writeBoolean(hasNumberedDecisionIds);
+        }
+        return writer.toByteArray();
     }
 }

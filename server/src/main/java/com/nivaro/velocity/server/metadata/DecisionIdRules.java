@@ -1,16 +1,21 @@
 package com.nivaro.velocity.server.metadata;
 
+import com.nivaro.velocity.processor.compiler.SchemaCompiler;
+import com.nivaro.velocity.processor.compiler.SchemaException;
 import com.nivaro.velocity.processor.definition.FieldDefinition;
+import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.processor.schema.SuccessorRules;
 import com.nivaro.velocity.protocol.MetadataState;
 import com.nivaro.velocity.protocol.RestoreOrigin;
+import com.nivaro.velocity.protocol.ServiceHistory;
 import com.nivaro.velocity.protocol.upgrade.FeatureRange;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the decision ids of a stream that was lost with a restore and is added again. A restored cluster follows its
- * backup until it has a backup of its own.
+ * Keeps the decision ids of a stream that was lost with a restore and is added again. A cluster never changes between
+ * numbered and named ids, so each of its backups gives the same ones.
  */
 final class DecisionIdRules {
     private DecisionIdRules() {}
@@ -21,9 +26,24 @@ final class DecisionIdRules {
                 : new SuccessorRules(true, !getOrigin(state).hasNumberedDecisionIds());
     }
 
+    /** Must be part of the commit that activates the second feature level. */
+    static MetadataState keepNumberedIds(MetadataState state) {
+        ServiceHistory history = state.serviceHistory();
+        return state.withServiceHistory(new ServiceHistory(
+                history.metadataTimeline(),
+                history.highestTimeline(),
+                history.unservedPartitions(),
+                new RestoreOrigin(true, history.restoreOrigin().hasOtherSecret())));
+    }
+
     /** Returns why {@code next} could give a lost guarded append another decision id, or null. */
     static @Nullable String findRefusal(MetadataState state, Schema latest, Schema next) {
-        if (!getOrigin(state).hasOtherSecret()) {
+        if (getOrigin(state).hasNumberedDecisionIds() && changesStreamNumbers(state, latest, next)) {
+            return ("list the streams %s in this order, and new ones below them. This cluster derives decision ids from the"
+                            + " order in which streams were added, which a restore takes from the file")
+                    .formatted(listAddedStreamNames(latest));
+        }
+        if (!getOrigin(state).hasOtherSecret() || state.lastBackup() != null) {
             return null;
         }
         return next.getDeclaredStreams().stream()
@@ -38,7 +58,35 @@ final class DecisionIdRules {
                 .orElse(null);
     }
 
+    /** A file that the first feature level accepted in another order stays valid until it gets a new stream. */
+    private static boolean changesStreamNumbers(MetadataState state, Schema latest, Schema next) {
+        return isOutOfOrder(next, next.getSource().text())
+                && (next.getStreams().size() > latest.getStreams().size()
+                        || !isOutOfOrder(latest, state.schemas().getLast().text()));
+    }
+
+    private static boolean isOutOfOrder(Schema schema, String text) {
+        List<String> addedNames = listAddedStreamNames(schema);
+        try {
+            return !SchemaCompiler.listStreamNames(text).stream()
+                    .filter(addedNames::contains)
+                    .toList()
+                    .equals(addedNames);
+        } catch (SchemaException _) {
+            // Accepted data loss can have taken the text of the latest version.
+            return false;
+        }
+    }
+
+    /** Omits the streams of the first version, which every backup has. */
+    private static List<String> listAddedStreamNames(Schema schema) {
+        return schema.getDeclaredStreams().stream()
+                .skip(schema.getFirstVersion().getStreams().size())
+                .map(StreamDefinition::name)
+                .toList();
+    }
+
     private static RestoreOrigin getOrigin(MetadataState state) {
-        return state.lastBackup() == null ? state.serviceHistory().restoreOrigin() : RestoreOrigin.NONE;
+        return state.serviceHistory().restoreOrigin();
     }
 }

@@ -19,6 +19,7 @@ import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.ReplicaReport;
 import com.nivaro.velocity.protocol.upgrade.FeatureLevels;
+import com.nivaro.velocity.protocol.upgrade.FeatureRange;
 import com.nivaro.velocity.server.backup.BackupSettings;
 import java.util.List;
 import java.util.Set;
@@ -41,6 +42,7 @@ class SchemaHistoryTest {
                     recent: {function: count, window: 1000s}
             """;
     private static final String LOGINS = "  logins: {fields: {user: string}, primary_key: user}\n";
+    private static final String PAYOUTS = LOGINS.replace("logins", "payouts");
     private static final Schema FIRST = Schema.parse(TEXT, "s.yaml");
     private static final List<NodeAddress> NODES = IntStream.rangeClosed(1, 3)
             .mapToObj(id -> new NodeAddress(id, "zone" + id, "host", id))
@@ -51,26 +53,56 @@ class SchemaHistoryTest {
             .withSchemas(List.of(FIRST.getSource()));
 
     @Test
-    void namesTheDecisionIdsOfOnlyTheStreamsThatAreAddedAtTheSecondLevel() {
-        FeatureLevels finalized = state.featureLevels();
-        state = state.withFeatureLevels(FeatureLevels.FIRST);
+    void namesTheDecisionIdsOfAddedStreamsInAClusterThatBeganAtTheSecondLevel() {
         addVersion(TEXT + LOGINS);
-        state = state.withFeatureLevels(finalized);
+        restoreState(createBackupSettings(), 0);
 
-        Schema latest = addVersion(TEXT + LOGINS + LOGINS.replace("logins", "payouts"));
+        Schema latest = addVersion(TEXT + PAYOUTS + LOGINS);
 
-        assertThat(IntStream.range(0, 3).mapToObj(latest::hasNamedDecisionIds)).containsExactly(false, false, true);
+        assertThat(IntStream.range(0, 3).mapToObj(latest::hasNamedDecisionIds)).containsExactly(false, true, true);
     }
 
     @Test
-    void keepsTheDecisionIdsOfABackupOfTheFirstLevelUntilTheNextBackup() {
-        restoreState(new BackupSettings(0, state.schemas(), false), 0);
+    void numbersTheDecisionIdsOfAnUpgradedClusterThroughEveryBackupAndRestore() {
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        BackupSettings firstLevelBackup = createBackupSettings();
+        finalizeUpgrade();
+        BackupSettings secondLevelBackup = createBackupSettings();
         assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
 
-        state = state.withLastBackup(new LastBackup(5, 6));
-        assertThat(addVersion(TEXT + LOGINS + LOGINS.replace("logins", "payouts"))
-                        .hasNamedDecisionIds(2))
-                .isTrue();
+        for (BackupSettings backup : List.of(firstLevelBackup, secondLevelBackup)) {
+            restoreState(backup, 0);
+            BackupSettings nextBackup = createBackupSettings();
+            assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
+
+            restoreState(nextBackup, 0);
+            state = state.withLastBackup(new LastBackup(5, 6));
+            assertThat(addVersion(TEXT + LOGINS).hasNamedDecisionIds(1)).isFalse();
+        }
+    }
+
+    @Test
+    void refusesAFileThatWouldNumberTheStreamsDifferentlyAfterARestore() {
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        finalizeUpgrade();
+        addVersion(TEXT.replace("streams:\n", "streams:\n" + LOGINS));
+
+        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("[logins] in this order");
+        addVersion(TEXT + LOGINS + PAYOUTS);
+        assertThatThrownBy(() -> addVersion(TEXT + PAYOUTS + LOGINS)).hasMessageContaining("[logins, payouts]");
+    }
+
+    @Test
+    void acceptsAnOrderFromTheFirstLevelUntilAStreamIsAdded() {
+        state = state.withFeatureLevels(FeatureLevels.FIRST);
+        addVersion(TEXT + LOGINS);
+        addVersion(TEXT + PAYOUTS + LOGINS);
+        finalizeUpgrade();
+        String text = TEXT.replace("retention: 1d", "retention: 2d") + PAYOUTS + LOGINS;
+
+        assertThat(addVersion(text).getVersion()).isEqualTo(4);
+        assertThatThrownBy(() -> addVersion(text + LOGINS.replace("logins", "deposits")))
+                .hasMessageContaining("[logins, payouts]");
     }
 
     @Test
@@ -78,7 +110,7 @@ class SchemaHistoryTest {
         String text = TEXT + LOGINS.replace("user: string", "user: {type: string, sensitive: true}");
         var command = new MetadataCommand.ApplySchema(1, "s.yaml", new SchemaSource(text, false), Set.of());
         SchemaCommands withSecret = new SchemaCommands(FIRST, true);
-        BackupSettings settings = new BackupSettings(7, state.schemas(), true);
+        BackupSettings settings = new BackupSettings(7, state.schemas(), true, false);
 
         restoreState(settings, 8);
         assertThatThrownBy(() -> withSecret.addVersion(state, command)).hasMessageContaining("another secret_file");
@@ -231,10 +263,33 @@ class SchemaHistoryTest {
         }
     }
 
+    private void finalizeUpgrade() {
+        Observations observations = new Observations(0);
+        NodeReport report = new NodeReport(
+                1,
+                List.of(),
+                FeatureRange.CURRENT_BUILD,
+                new FeatureLevels(1, 2),
+                DiskReport.UNLIMITED,
+                MemoryReport.UNLIMITED,
+                state.version(),
+                null);
+        NODES.forEach(node -> observations.addReport(node.id(), report));
+        state = UpgradeFinalizer.advanceLevels(state, FeatureRange.SECOND_LEVEL, observations);
+        assertThat(state.featureLevels().activeLevel()).isEqualTo(FeatureRange.SECOND_LEVEL);
+    }
+
+    private BackupSettings createBackupSettings() {
+        return new BackupSettings(0, state.schemas()).withMetadata(state);
+    }
+
     private void restoreState(BackupSettings settings, long secretFingerprint) {
         RestoreOrigin origin = BackupSettings.decode(settings.encode()).createOrigin(secretFingerprint);
         ByteWriter writer = new ByteWriter();
-        state.withServiceHistory(ServiceHistory.createRestored(2, origin)).write(writer);
+        MetadataState.createInitial(state.layout(), TEXT)
+                .withSchemas(settings.schemas())
+                .withServiceHistory(ServiceHistory.createRestored(2, origin))
+                .write(writer);
         state = MetadataState.read(new ByteReader(writer.toByteArray()));
     }
 
