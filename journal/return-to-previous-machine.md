@@ -71,6 +71,7 @@ reduces a generation to whether the current disk and its copy contain it, so the
 
 ## What remains
 
-A return to a suspended marker is invisible if the one peer that knew of the later run has lost its disk too.
+A return to a suspended marker is invisible if the one peer that knew of the later run has lost its disk too. Both disks that had the later writes are then gone, and
+all three nodes are in the state of a clean stop with one emptied directory. `CleanRebootTest` has both histories, this one as expected to fail.
 A rollback with memory is invisible if the only reachable peer has seen nothing after the snapshot: it went down within a second of it, or before. That peer and the
 rolled-back node are then in exactly the state of a history in which the later writes never happened, and in which they must serve ([proof](two-old-disks.md#what-cannot-be-detected)).

@@ -4,6 +4,7 @@ import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.UNVERIFIED;
 import static com.nivaro.velocity.raft.log.RecoveredLog.Condition.VERIFIED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.raft.context.RaftOptions;
 import com.nivaro.velocity.raft.log.ConfigurationEntries;
 import com.nivaro.velocity.raft.log.RecoveredLog;
@@ -167,6 +168,29 @@ class CleanRebootTest {
         group.commitValue(3);
         group.waitUntil(() -> group.getNode(1).isMarkedVerified);
         assertThat(group.waitForOwner().appliedValues).containsExactly(1, 2, 3);
+    }
+
+    /** Every disk and marker is as in the previous test; see {@code journal/return-to-previous-machine.md}. */
+    @Test
+    @ExpectedToFail(message = "the values of an owner")
+    void waitsAfterAReturnToASuspendedMarkerWhosePeerHasLostItsDisk() {
+        group.waitUntil(node.replica::prepareReboot);
+        int peerId = node.suspensionPeerId;
+        Runnable oldDisk = node.copyDisk();
+        node.reboot();
+        group.commitValue(3);
+
+        group.nodes.forEach(each -> each.isPeerReachable = _ -> true);
+        group.getNode(1).startWithEmptyDisk();
+        oldDisk.run();
+        node.suspensionPeerId = peerId;
+        node.start(UNVERIFIED);
+        group.getNode(3).start(VERIFIED);
+        group.runForMillis(5_000);
+        group.findOwner()
+                .ifPresent(owner -> assertThat(owner.appliedValues)
+                        .as("the values of an owner")
+                        .contains(3));
     }
 
     @Test
