@@ -61,6 +61,10 @@ final class ConsumerLoop implements ConsumerRebalanceListener {
         if (!mapping.canReadTime()) {
             pipeline.setMissingTimeRemedy("replace --map time=none with a source of the time");
         }
+        if (!mapping.rejectsLateEvents()) {
+            pipeline.stopAtLateEvents(
+                    record -> "record %s-%s@%s".formatted(record.topic(), record.partition(), record.offset()));
+        }
         this.progress = progress;
         retries = new RetryPolicy(log::writeLine);
         converter = new RecordConverter(mapping, destination, pipeline, offsets, progress, retries, log);

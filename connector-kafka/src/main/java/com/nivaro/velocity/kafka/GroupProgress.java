@@ -71,6 +71,8 @@ final class GroupProgress {
                 return points;
             }
             ResumePoints start = ResumePoints.createStart(topicId, 0);
+            // The group is older than this topic, so it needs every other partition from offset 0 too.
+            start.setPartitionCountIfUnknown(1);
             rewindOffsets.put(partition, start.createCommit());
             unmarkedOffsets.remove(partition);
             return start;

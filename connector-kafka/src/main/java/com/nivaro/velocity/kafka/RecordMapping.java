@@ -66,6 +66,10 @@ public final class RecordMapping {
         return format.getColumnNames();
     }
 
+    boolean rejectsLateEvents() {
+        return format.rejectsLateEvents();
+    }
+
     boolean canReadTime() {
         return !timeSource.path().equals(NO_SOURCE);
     }

@@ -86,9 +86,9 @@ final class ResumePoints {
         partitionCount = partitionCount == 0 ? currentCount : partitionCount;
     }
 
-    /** Returns whether the group read this topic before it had {@code partition}. */
+    /** Returns whether the group read this topic, or an earlier one of its name, before {@code partition} existed. */
     boolean precedesPartition(String currentTopicId, int partition) {
-        return topicId.equals(currentTopicId) && partitionCount > 0 && partition >= partitionCount;
+        return !topicId.equals(currentTopicId) || (partitionCount > 0 && partition >= partitionCount);
     }
 
     /** Returns the columns of the newest schema that the group has used, or null if it has converted no record. */

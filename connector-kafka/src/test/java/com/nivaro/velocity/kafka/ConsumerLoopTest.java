@@ -294,6 +294,36 @@ final class ConsumerLoopTest {
         assertThat(committedOffsets).containsEntry(second, expectedOffset);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void startsEveryPartitionOfAReplacedTopicAtZero(boolean hasReadReplacement) {
+        TopicPartition second = new TopicPartition(PARTITION.topic(), 1);
+        commitRecord();
+        if (hasReadReplacement) {
+            topicId = "second";
+            commitRecord();
+        }
+        consumer.rebalance(List.of());
+        topicId = "second";
+        setPartitionCount(2);
+        consumer.updateBeginningOffsets(Map.of(second, 5L));
+        consumer.rebalance(List.of(second));
+        loop.pollRecords();
+        assertThat(consumer.position(second)).isZero();
+    }
+
+    @Test
+    void stopsAtARecordThatIsTooLateForItsDecision() {
+        pollRecord(VALID);
+        appends.getLast()
+                .completeExceptionally(new VelocityException(
+                        ErrorCode.INVALID_INPUT,
+                        "time is before the current window of an aggregate that the decision reads"));
+        assertThatThrownBy(loop::pollRecords).hasMessageContainingAll("charges-0@0", "--reject-late");
+        assertThat(producer.history()).isEmpty();
+        assertThat(committedOffsets).containsEntry(PARTITION, 0L);
+    }
+
     @Test
     void commitsTheStartOfAnIdlePartition() {
         consumer.updateBeginningOffsets(Map.of(PARTITION, 7L));

@@ -34,6 +34,7 @@ public final class AppendPipeline<T> {
             Pattern.compile("decision must be |decision \\S+ does not have target|parameter \\S+ is required");
 
     private static final String MISSING_TIME_PREFIX = "time is required";
+    private static final String LATE_EVENT_PREFIX = "time is before the current window";
 
     private final Function<Event, CompletableFuture<AppendResult>> appender;
     private final BiConsumer<T, VelocityException> rejectionHandler;
@@ -46,6 +47,7 @@ public final class AppendPipeline<T> {
     private long rejectedCount;
     private long retryCount;
     private @Nullable String missingTimeRemedy;
+    private @Nullable Function<T, String> lateSourceFormatter;
     private BiPredicate<T, VelocityException> conflictDeferrer = (_, _) -> false;
 
     private static final class PendingAppend<T> {
@@ -80,6 +82,11 @@ public final class AppendPipeline<T> {
     /** {@code deferrer} returns true for an identity conflict that is no outcome yet, because its input is added again. */
     public void setConflictDeferrer(BiPredicate<T, VelocityException> deferrer) {
         conflictDeferrer = deferrer;
+    }
+
+    /** Makes an event that is too late for its decision a failure and not a rejection, since an outage can cause that. */
+    public void stopAtLateEvents(Function<T, String> sourceFormatter) {
+        lateSourceFormatter = sourceFormatter;
     }
 
     /** Returns whether the caller must stop reading input. It may still add the batch that it has read. */
@@ -158,6 +165,13 @@ public final class AppendPipeline<T> {
         ErrorCode code = failure.getCode();
         if (code != ErrorCode.INVALID_INPUT && code != ErrorCode.TOO_LARGE && code != ErrorCode.IDENTITY_CONFLICT) {
             throw failure;
+        }
+        if (lateSourceFormatter != null && String.valueOf(failure.getMessage()).startsWith(LATE_EVENT_PREFIX)) {
+            throw new VelocityException(
+                    code,
+                    ("%s: %s. To store late events unchecked, run the command without --decision until it has passed them,"
+                                    + " which needs a stream without required_decision; to reject them, add --reject-late")
+                            .formatted(lateSourceFormatter.apply(append.source), failure.getMessage()));
         }
         String remedy = code == ErrorCode.INVALID_INPUT ? findCommonRemedy(String.valueOf(failure.getMessage())) : null;
         if (remedy != null) {

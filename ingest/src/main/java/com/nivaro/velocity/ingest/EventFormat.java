@@ -29,9 +29,20 @@ public final class EventFormat {
     private final List<String> columnNames;
     private final ValueFormat valueFormat;
     private final @Nullable String decision;
+    private final boolean rejectsLateEvents;
 
     /** {@code decision} guards every event, unless it is null. */
     public EventFormat(SchemaDescriptor schema, String streamName, ValueFormat valueFormat, @Nullable String decision) {
+        this(schema, streamName, valueFormat, decision, false);
+    }
+
+    public EventFormat(
+            SchemaDescriptor schema,
+            String streamName,
+            ValueFormat valueFormat,
+            @Nullable String decision,
+            boolean rejectsLateEvents) {
+        this.rejectsLateEvents = rejectsLateEvents;
         this.valueFormat = valueFormat;
         this.decision = decision;
         this.schema = schema;
@@ -81,11 +92,16 @@ public final class EventFormat {
     public EventFormat withSchema(SchemaDescriptor newSchema) {
         return newSchema.getWireVersion() <= schema.getWireVersion()
                 ? this
-                : new EventFormat(newSchema, stream.name(), valueFormat, decision);
+                : new EventFormat(newSchema, stream.name(), valueFormat, decision, rejectsLateEvents);
     }
 
     public String describeSchema() {
         return "schema version %s has the columns %s".formatted(schema.version(), columnNames);
+    }
+
+    /** Returns whether an event that is too late for the decision is rejected, instead of stopping the command. */
+    public boolean rejectsLateEvents() {
+        return rejectsLateEvents;
     }
 
     public String getStreamName() {

@@ -30,8 +30,17 @@ final class IngestOptions {
     @Option(names = "--decision", paramLabel = "NAME", description = "Guard every event with this decision.")
     private @Nullable String decision;
 
+    @Option(
+            names = "--reject-late",
+            description = "Reject an event that is too late for --decision, instead of stopping.")
+    private boolean rejectsLateEvents;
+
     EventFormat createFormat(SchemaDescriptor schema) {
         return new EventFormat(
-                schema, stream, values.createFormat(new IntegerFormat(decimalsByName, decimalSeparator)), decision);
+                schema,
+                stream,
+                values.createFormat(new IntegerFormat(decimalsByName, decimalSeparator)),
+                decision,
+                rejectsLateEvents);
     }
 }

@@ -60,6 +60,9 @@ public final class FileImporter {
         this.options = options;
         this.listener = listener;
         pipeline = new AppendPipeline<>(appender, this::rejectRow, listener::reportMessage);
+        if (!format.rejectsLateEvents()) {
+            pipeline.stopAtLateEvents(row -> "line " + row.lineNumber);
+        }
         options.sourceNames().keySet().forEach(name -> format.getColumn("--column", name));
         timeSource = options.getSource("time");
         derivedIds = options.idColumnNames().isEmpty()

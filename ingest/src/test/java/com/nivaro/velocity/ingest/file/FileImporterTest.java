@@ -388,6 +388,15 @@ final class FileImporterTest implements FileImporter.Listener {
                 .hasMessageContaining("--column time=NAME");
     }
 
+    @Test
+    void stopsAtARowThatIsTooLateForItsDecision() {
+        appendResult = CompletableFuture.failedFuture(new VelocityException(
+                ErrorCode.INVALID_INPUT, "time is before the current window of an aggregate that the decision reads"));
+        assertThatThrownBy(() -> createImporter().importRows(openInput(HEADER + "1,c,m,1")))
+                .hasMessageContainingAll("line 2", "--reject-late");
+        assertThat(rejections).isEmpty();
+    }
+
     @Override
     public void reportRejection(long lineNumber, VelocityException cause) {
         rejections.add(lineNumber + ": " + cause.getMessage());
