@@ -51,8 +51,12 @@ public final class SchemaApplier {
         }
         List<Coverage> existing = windows.listCoverages();
         for (StreamDefinition stream : previous.getStreams()) {
-            if (stream.retentionMillis() != schema.getStreams().get(stream.id()).retentionMillis()) {
+            StreamDefinition next = schema.getStreams().get(stream.id());
+            if (stream.retentionMillis() != next.retentionMillis()) {
                 progress.getHorizon().retainExpiredTime(stream, progress.getLogTime());
+            }
+            if (next.hasRetention() && (!stream.hasRetention() || next.retentionMillis() < stream.retentionMillis())) {
+                progress.getHorizon().recordShortenedRetention(stream.id());
             }
         }
         components.changeSchema(schema);

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.processor.format;
 
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -12,8 +13,16 @@ import java.util.stream.IntStream;
  * @param expiredAnswerTime the {@code as_of} up to which first answers have expired
  * @param trimmedOutboxOffset the source offset up to which spilled deltas have been trimmed
  * @param streams by stream id; an absent stream keeps its events
+ * @param shortenedStreamIds the streams whose retention was added or shortened since the previous checkpoint
+ * @param allowsRewrites whether segments may be rewritten without their expired events, which release 0.2.0 cannot read
  */
-public record RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOutboxOffset, List<Stream> streams) {
+public record RecordExpiry(
+        long logTime,
+        long expiredAnswerTime,
+        long trimmedOutboxOffset,
+        List<Stream> streams,
+        Set<Integer> shortenedStreamIds,
+        boolean allowsRewrites) {
     /** How long after its {@code as_of} a first answer is replayed. */
     public static final long ANSWER_RETENTION_MILLIS = TimeUnit.HOURS.toMillis(24);
 
@@ -29,6 +38,10 @@ public record RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOut
         private static final Stream PERMANENT = new Stream(Long.MAX_VALUE, Long.MIN_VALUE);
     }
 
+    public RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOutboxOffset, List<Stream> streams) {
+        this(logTime, expiredAnswerTime, trimmedOutboxOffset, streams, Set.of(), true);
+    }
+
     public Stream getStream(int streamId) {
         return streamId < streams.size() ? streams.get(streamId) : Stream.PERMANENT;
     }
@@ -40,6 +53,7 @@ public record RecordExpiry(long logTime, long expiredAnswerTime, long trimmedOut
                         streams.get(id).retentionMillis,
                         Math.min(streams.get(id).expiredTime, cutoffByStream.applyAsLong(id))))
                 .toList();
-        return new RecordExpiry(logTime, expiredAnswerTime, trimmedOutboxOffset, lowered);
+        return new RecordExpiry(
+                logTime, expiredAnswerTime, trimmedOutboxOffset, lowered, shortenedStreamIds, allowsRewrites);
     }
 }

@@ -2,7 +2,7 @@ package com.nivaro.velocity.processor.state;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
 
-/** Computes the {@link RecordExpiry} of a checkpoint. */
+/** Computes the {@link RecordExpiry} of a checkpoint, once when it begins. */
 public final class EventExpiry {
     private EventExpiry() {}
 
@@ -20,6 +20,8 @@ public final class EventExpiry {
                                 horizon.isExpiryFinal(stream)
                                         ? horizon.getExpiredTime(stream, logTime)
                                         : Long.MIN_VALUE))
-                        .toList());
+                        .toList(),
+                horizon.takeShortenedStreamIds(),
+                components.windows().getRules().isActive());
     }
 }

@@ -5,7 +5,9 @@ import com.nivaro.velocity.processor.definition.StreamDefinition;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToLongFunction;
 
@@ -41,6 +43,9 @@ public final class RetentionHorizon {
 
     /** By stream id: the event time up to which an earlier retention has expired events, or {@link #NO_EXPIRY}. */
     private long[] formerExpiredTimes = {};
+
+    /** See {@code RecordExpiry#shortenedStreamIds}. It is local to a replica. */
+    private final Set<Integer> shortenedStreamIds = new HashSet<>();
 
     /** Returns the value once log time is {@code logTime}. */
     public long getTime(long logTime) {
@@ -79,6 +84,16 @@ public final class RetentionHorizon {
     public void retainExpiredTime(StreamDefinition stream, long logTime) {
         originTime = 0;
         setFormerExpiredTime(stream, getExpiredTime(stream, logTime));
+    }
+
+    public void recordShortenedRetention(int streamId) {
+        shortenedStreamIds.add(streamId);
+    }
+
+    Set<Integer> takeShortenedStreamIds() {
+        Set<Integer> streamIds = Set.copyOf(shortenedStreamIds);
+        shortenedStreamIds.clear();
+        return streamIds;
     }
 
     private void setFormerExpiredTime(StreamDefinition stream, long expiredTime) {

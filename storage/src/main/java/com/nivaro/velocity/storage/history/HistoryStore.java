@@ -35,6 +35,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +55,7 @@ public final class HistoryStore implements AutoCloseable {
     private final Lock maintenanceLock = new ReentrantLock();
 
     private final KeyStateCompaction compaction;
+    private final EventCompaction eventCompaction;
     private volatile HistoryState state;
     private volatile boolean isClosed;
 
@@ -74,6 +76,7 @@ public final class HistoryStore implements AutoCloseable {
         this.state = state;
         segments = new SegmentStore(directory, state.segments(), resources.options.segments(), resources.random);
         compaction = new KeyStateCompaction(this, segments, resources);
+        eventCompaction = new EventCompaction(this, segments, resources);
         // Last, because only the index holds resources from the start, and it releases them if it fails.
         index = RunIndex.open(
                 directory,
@@ -161,18 +164,21 @@ public final class HistoryStore implements AutoCloseable {
 
     public void appendRecords(RecordSource source, RecordExpiry expiry, Committer committer) throws IOException {
         var rules = new SegmentExpiry(expiry);
-        appendRecords(source, expiry.logTime(), rules::shouldSeal, rules::shouldDrop, committer);
+        appendRecords(
+                source, expiry.logTime(), rules::shouldSeal, rules::markIfShortened, rules::shouldDrop, committer);
+        eventCompaction.setRules(rules);
     }
 
     /** Appends key state, which changes no segment of another kind. */
     void appendKeyState(RecordSource source, Committer committer) throws IOException {
-        appendRecords(source, 0, _ -> false, _ -> false, committer);
+        appendRecords(source, 0, _ -> false, UnaryOperator.identity(), _ -> false, committer);
     }
 
     private void appendRecords(
             RecordSource source,
             long logTime,
             Predicate<Segment> shouldSeal,
+            UnaryOperator<Segment> replacement,
             Predicate<Segment> shouldDrop,
             Committer committer)
             throws IOException {
@@ -185,6 +191,7 @@ public final class HistoryStore implements AutoCloseable {
                 source.addRecords(appender);
                 appender.prepare();
             }
+            segments.prepareReplacement(replacement, resources.appendPacer);
             SegmentState next = segments.prepareDrop(shouldDrop);
             try (IndexChange run = index.prepareRun(builder, resources.appendPacer)) {
                 commitState(next, run.applyTo(state.index()), state.stateRecordLimit(), committer);
@@ -195,7 +202,7 @@ public final class HistoryStore implements AutoCloseable {
     }
 
     /**
-     * Runs the slow part of a due merge of the index or compaction of key state, beside lookups and updates. Returns
+     * Runs the slow part of a due merge of the index or compaction of key state or events, beside lookups and updates. Returns
      * null if none is due, or if another thread is in this method.
      */
     public @Nullable HistoryUpdate prepareMaintenance() throws IOException {
@@ -211,7 +218,8 @@ public final class HistoryStore implements AutoCloseable {
                 throw filterFailure;
             }
             IndexChange merge = index.prepareMerge(this::isDeleted, resources.mergePacer, () -> isClosed);
-            return merge == null ? compaction.prepareStep() : new MergeUpdate(merge);
+            HistoryUpdate update = merge == null ? compaction.prepareStep() : new MergeUpdate(merge);
+            return update == null ? eventCompaction.prepareStep() : update;
         } finally {
             maintenanceLock.unlock();
         }
@@ -225,6 +233,10 @@ public final class HistoryStore implements AutoCloseable {
     /** Returns the files that must not be deleted. List the directory first, because a merge may be creating one. */
     public Set<String> listFilesInUse() {
         Set<String> names = new HashSet<>(index.listFilesInUse());
+        String pendingName = eventCompaction.getPendingFileName();
+        if (pendingName != null) {
+            names.add(pendingName);
+        }
         names.addAll(state.segments().listFiles().keySet());
         return names;
     }
@@ -237,7 +249,7 @@ public final class HistoryStore implements AutoCloseable {
             String kind = segment.kind().name().toLowerCase(Locale.ROOT);
             counters.merge("stored_record_count", segment.recordCount(), Long::sum);
             counters.merge("stored_%s_bytes".formatted(kind), segment.byteCount(), Long::sum);
-            segmentBytes += segment.byteCount();
+            segmentBytes += segment.file().getCommittedBytes();
         }
         counters.merge("stored_dictionary_bytes", sumLengths(current.segments().listFiles()) - segmentBytes, Long::sum);
         counters.merge("stored_index_bytes", sumLengths(current.index().listFiles()), Long::sum);
@@ -268,6 +280,12 @@ public final class HistoryStore implements AutoCloseable {
         relocationCount.incrementAndGet();
         SegmentState next = segments.prepareDrop(segment -> segment.id() == segmentId);
         commitState(next, state.index(), state.stateRecordLimit(), committer);
+    }
+
+    void replaceSegment(Segment previous, Segment next, Committer committer) throws IOException {
+        SegmentState nextSegments = segments.prepareReplacement(
+                segment -> segment.equals(previous) ? next : segment, resources.appendPacer);
+        commitState(nextSegments, state.index(), state.stateRecordLimit(), committer);
     }
 
     void setStateRecordLimit(long recordCount, Committer committer) throws IOException {

@@ -2,6 +2,7 @@ package com.nivaro.velocity.storage.history;
 
 import com.nivaro.velocity.processor.format.RecordExpiry;
 import com.nivaro.velocity.storage.history.segment.Segment;
+import com.nivaro.velocity.storage.history.segment.SegmentKind;
 
 /**
  * Decides when a segment ends and when it is dropped, so that a stream takes little more than its retention.
@@ -23,6 +24,28 @@ record SegmentExpiry(RecordExpiry expiry) {
                 ageMillis >= Math.min(retentionMillis, RecordExpiry.ANSWER_RETENTION_MILLIS) / SEGMENTS_PER_RETENTION;
             case PERMANENT, KEY_STATE, OUTBOX -> false;
         };
+    }
+
+    /**
+     * Returns whether events may have expired long before the segment does. No segment of a steady stream lives that long.
+     * A segment is rewritten at most once per half of the retention.
+     */
+    boolean shouldRewrite(Segment segment) {
+        RecordExpiry.Stream stream = expiry.getStream(segment.streamId());
+        return expiry.allowsRewrites()
+                && segment.kind() == SegmentKind.EVENTS
+                && segment.isSealed()
+                && stream.expiredTime() > 0
+                && (segment.createdTime() == Segment.UNKNOWN_TIME
+                        || segment.createdTime() <= stream.expiredTime() - stream.retentionMillis() / 2);
+    }
+
+    /** After a retention is shortened, events of any segment may have expired. */
+    Segment markIfShortened(Segment segment) {
+        return segment.kind() == SegmentKind.EVENTS
+                        && expiry.shortenedStreamIds().contains(segment.streamId())
+                ? segment.withCreatedTime(Segment.UNKNOWN_TIME)
+                : segment;
     }
 
     boolean shouldDrop(Segment segment) {

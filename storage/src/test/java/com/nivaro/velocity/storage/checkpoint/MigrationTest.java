@@ -3,6 +3,11 @@ package com.nivaro.velocity.storage.checkpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import com.nivaro.velocity.checker.ExpectedToFail;
+import com.nivaro.velocity.processor.format.DecisionBody;
+import com.nivaro.velocity.processor.format.RecordExpiry;
+import com.nivaro.velocity.processor.format.RecordKeys;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.storage.file.DamagedStoreException;
 import com.nivaro.velocity.storage.file.Directories;
 import com.nivaro.velocity.storage.migration.ReleasedManifest;
@@ -14,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
@@ -49,6 +55,33 @@ class MigrationTest {
             fixture.writeCheckpointsThrough(LAST_INDEX + 1);
             fixture.reopenStore();
             fixture.assertStateAt(LAST_INDEX + 1);
+        }
+    }
+
+    @Test
+    @ExpectedToFail(message = "the outcome of the expired append")
+    void expiresTheOutcomeOfAGuardedAppendWithItsEvent() throws Exception {
+        byte[] eventKey = StoreFixture.createKey(1, 0);
+        byte[] feedKey = RecordKeys.createFeedKey(0, 0);
+        byte[] body = DecisionBody.forAppend(eventKey, 0, new byte[0]).array();
+        // The version, and the epoch, offset and time of the event.
+        ByteWriter outcome = new ByteWriter()
+                .writeByte(2)
+                .writeVarLong(1)
+                .writeVarLong(1 << 24)
+                .writeVarLong(1);
+        outcome.writeInt(body.length).writeBytes(body);
+        ReleasedStoreWriter.writePartition(
+                directory.resolve("partition-0"), 1, 1, List.of(Map.entry(feedKey, outcome.toByteArray())));
+
+        try (var fixture = new StoreFixture(directory, 1)) {
+            fixture.writeRecords(new RecordExpiry(2000, 0, 0, List.of(new RecordExpiry.Stream(1000, 1000))), _ -> {});
+            fixture.runMaintenance();
+
+            assertThat(fixture.store.readRecords(List.of(eventKey))).containsOnlyNulls();
+            assertThat(fixture.store.readRecords(List.of(feedKey)))
+                    .as("the outcome of the expired append")
+                    .containsOnlyNulls();
         }
     }
 

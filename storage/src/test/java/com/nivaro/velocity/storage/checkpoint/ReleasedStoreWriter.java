@@ -28,6 +28,12 @@ final class ReleasedStoreWriter {
 
     /** The records of the last checkpoint are not yet ingested, as after a crash. */
     static void writePartition(Path root, int recordCount, long lastIndex) throws IOException, RocksDBException {
+        writePartition(root, recordCount, lastIndex, List.of());
+    }
+
+    /** Each checkpoint also puts {@code otherRecords}. */
+    static void writePartition(Path root, int recordCount, long lastIndex, List<Map.Entry<byte[], byte[]>> otherRecords)
+            throws IOException, RocksDBException {
         Path store = Files.createDirectories(root.resolve("store-1"));
         RocksDB.loadLibrary();
         try (var options = new Options();
@@ -41,7 +47,7 @@ final class ReleasedStoreWriter {
                         store.resolve("records").toString())) {
             for (long index = 1; index <= lastIndex; index++) {
                 Path table = store.resolve("records-" + index + ".sst");
-                writeTable(table, options, recordCount, index);
+                writeTable(table, options, recordCount, index, otherRecords);
                 if (index < lastIndex) {
                     database.ingestExternalFile(List.of(table.toString()), ingestOptions.setMoveFiles(true));
                 }
@@ -64,10 +70,13 @@ final class ReleasedStoreWriter {
         ChunkFile.writeChunks(root.resolve("manifest"), List.of(manifest.toByteArray()), UNPACED);
     }
 
-    private static void writeTable(Path path, Options options, int recordCount, long index) throws RocksDBException {
+    private static void writeTable(
+            Path path, Options options, int recordCount, long index, List<Map.Entry<byte[], byte[]>> otherRecords)
+            throws RocksDBException {
         Map<byte[], byte[]> sorted = new TreeMap<>(Arrays::compareUnsigned);
         sorted.put(new byte[0], StoreFixture.encodeIndex(index));
         StoreFixture.createRecords(index, recordCount, sorted::put);
+        otherRecords.forEach(record -> sorted.put(record.getKey(), record.getValue()));
         try (var environment = new EnvOptions();
                 var writer = new SstFileWriter(environment, options)) {
             writer.open(path.toString());

@@ -1,8 +1,9 @@
 package com.nivaro.velocity.storage.checkpoint;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.EventRecord;
 import com.nivaro.velocity.processor.format.OutboxRecord;
 import com.nivaro.velocity.processor.format.RecordExpiry;
@@ -12,6 +13,7 @@ import com.nivaro.velocity.protocol.codec.ByteWriter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +52,9 @@ class SegmentExpiryTest {
             });
             fixture.runMaintenance();
             assertThat(fixture.getCounter("stored_record_count")).isLessThanOrEqualTo(110 * EVENTS_PER_HOUR);
+            assertThat(fixture.findFiles("segment-\\d+-[1-9].*"))
+                    .as("rewritten segments")
+                    .isEmpty();
             assertThat(findEvent(0, Math.max(0, hour - 99) + "-0")).isNotNull();
         }
         fixture.reopenStore();
@@ -99,7 +104,6 @@ class SegmentExpiryTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the expired event on disk")
     void deletesAnExpiredEventBesideANewerOneOnceARetentionIsAdded() throws IOException {
         fixture.writeRecords(RecordExpiry.NONE, records -> {
             putEvent(records, 0, "expired", START - 2 * RETENTION);
@@ -110,6 +114,73 @@ class SegmentExpiryTest {
         fixture.runMaintenance();
 
         assertThat(findEvent(0, "expired")).as("the expired event on disk").isNull();
+        assertThat(findEvent(0, "retained")).isNotNull();
+        fixture.writeRecords(createExpiry(START), records -> putEvent(records, 0, "next", START));
+        fixture.reopenStore();
+        assertThat(fixture.scanOffsets(0, 0)).containsExactly(offset - 1, offset);
+    }
+
+    @Test
+    void deletesLateEventsAndTheirDictionaryOnceARetentionIsShortened() throws IOException {
+        writeEvents(createExpiry(START), START - 80 * HOUR);
+        var shortened = List.of(new RecordExpiry.Stream(30 * HOUR, START - 30 * HOUR));
+
+        fixture.writeRecords(new RecordExpiry(START, 0, 0, shortened, Set.of(0), true), _ -> {});
+        fixture.reopenStore();
+        fixture.writeRecords(new RecordExpiry(START, 0, 0, shortened), records -> putEvent(records, 0, "new", START));
+        fixture.runMaintenance();
+
+        assertThat(fixture.scanOffsets(0, 0)).containsExactly(offset - 1, offset);
+        assertThat(fixture.findFiles("dictionary-.*")).isEmpty();
+    }
+
+    @Test
+    void freesASegmentThatOnlyAConflictWithAFarTimeRetains() throws IOException {
+        writeEvents(createExpiry(START), START);
+        byte[] conflict = EventRecord.decode(findEvent(0, "7")).encodeWithConflictTime(Long.MAX_VALUE);
+        fixture.writeRecords(
+                createExpiry(START),
+                records -> TestRecords.putRecord(records, TestRecords.createEventKey(0, "7"), conflict));
+
+        fixture.writeRecords(createExpiry(START + 3 * RETENTION / 2), _ -> {});
+        fixture.runMaintenance();
+        fixture.reopenStore();
+
+        assertThat(fixture.getCounter("stored_events_bytes")).isEqualTo(4096);
+        assertThat(findEvent(0, "8")).isNull();
+        assertThat(findEvent(0, "7")).isEqualTo(conflict);
+    }
+
+    @Test
+    void rewritesNoSegmentAtTheFirstFeatureLevel() throws IOException {
+        writeEvents(RecordExpiry.NONE, START - 2 * RETENTION);
+
+        fixture.writeRecords(new RecordExpiry(START, 0, 0, createExpiry(START).streams(), Set.of(0), false), _ -> {});
+        fixture.runMaintenance();
+
+        assertThat(fixture.findFiles("segment-.*")).isNotEmpty().isEqualTo(fixture.findFiles("segment-.*-0"));
+    }
+
+    @Test
+    void failsAScanThatARewriteInterruptsWithoutReportingDamage() throws IOException {
+        for (int segment = 0; segment < 2; segment++) {
+            writeEvents(RecordExpiry.NONE, START - 2 * RETENTION);
+            fixture.writeRecords(createExpiry(START), _ -> {});
+        }
+
+        assertThatThrownBy(() -> fixture.scanEvents(
+                        0, 0, _ -> assertThatCode(fixture::runMaintenance).doesNotThrowAnyException()))
+                .hasMessageContaining("was rewritten while it was read");
+
+        assertThat(fixture.store.hasDamage()).isFalse();
+        assertThat(fixture.scanOffsets(0, 0)).containsExactly(offset / 2, offset);
+    }
+
+    @Test
+    void countsNoIncompleteBlockAgainstTheSizeOfDictionaries() throws IOException {
+        fixture.writeRecords(createExpiry(START), records -> putEvent(records, 0, "e", START));
+
+        assertThat(fixture.getCounter("stored_dictionary_bytes")).isZero();
     }
 
     @Test
@@ -189,6 +260,14 @@ class SegmentExpiryTest {
         byte[] eventKey = TestRecords.createEventKey(streamId, "e");
         return RecordKeys.writeAnswerKey(eventKey, 0, eventKey.length, new ByteWriter())
                 .toByteArray();
+    }
+
+    /** Writes several blocks of events at {@code time}, and then one at {@link #START}. */
+    private void writeEvents(RecordExpiry expiry, long time) throws IOException {
+        fixture.writeRecords(expiry, records -> {
+            IntStream.range(0, 3000).forEach(_ -> putEvent(records, 0, Long.toString(offset), time));
+            putEvent(records, 0, Long.toString(offset), START);
+        });
     }
 
     private void putEvent(RecordGeneration records, int streamId, String id, long time) {

@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history.segment;
 
 import com.nivaro.velocity.processor.format.EventColumns;
+import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.codec.MalformedDataException;
 import com.nivaro.velocity.storage.file.Pacer;
@@ -26,13 +27,9 @@ final class RecordReader {
 
     byte @Nullable [] findValue(Segment segment, int pageIndex, byte[] key) throws IOException {
         KeyProbe probe = new KeyProbe(key);
-        // A feed is read in ranges, whose records share blocks.
-        Block block = probe.isFeedKey()
-                ? context.blocks().readCachedBlock(segment.file(), pageIndex)
-                : context.blocks().readBlock(segment.file(), pageIndex);
         try (TextSource texts = context.openTexts(state, segment)) {
-            for (GroupDecoder group :
-                    GroupDecoder.openGroups(block.openContent(), texts).reversed()) {
+            for (GroupDecoder group : GroupDecoder.openGroups(readGroups(segment, pageIndex, probe), texts)
+                    .reversed()) {
                 byte[] value = group.findValue(probe);
                 if (value != null) {
                     return value;
@@ -48,7 +45,8 @@ final class RecordReader {
     boolean scanEvents(Segment segment, long fromOffset, RecordVisitor visitor) throws IOException {
         int firstPage = 0;
         if (fromOffset > segment.startOffset()) {
-            var range = new BlockSearch.Range(0, segment.pageCount(), segment.startOffset(), segment.endOffset());
+            var range =
+                    new BlockSearch.Range(0, segment.file().getEndPage(), segment.startOffset(), segment.endOffset());
             firstPage = BlockSearch.findBlock(context.blocks(), segment.file(), range, fromOffset, Block::sortKey)
                     .pageIndex();
         }
@@ -93,20 +91,38 @@ final class RecordReader {
         return visitor.visitRecord(address, record.getArray(), keyLength, record.getSize() - keyLength);
     }
 
-    private boolean visitGroups(Segment segment, int firstPage, Pacer pacer, GroupVisitor visitor) throws IOException {
+    boolean visitGroups(Segment segment, int firstPage, Pacer pacer, GroupVisitor visitor) throws IOException {
         try (TextSource texts = context.loadTexts(state, segment, pacer)) {
-            return context.blocks().visitBlocks(segment.file(), firstPage, pacer, block -> {
-                for (GroupDecoder group : GroupDecoder.openGroups(block.openContent(), texts)) {
-                    if (!visitor.visitGroup(BlockAddress.create(segment.id(), block.pageIndex()), group)) {
-                        return false;
-                    }
-                }
-                return true;
-            });
+            return visitGroups(segment, firstPage, pacer, texts, visitor);
         }
     }
 
-    private interface GroupVisitor {
+    boolean visitGroups(Segment segment, int firstPage, Pacer pacer, TextSource texts, GroupVisitor visitor)
+            throws IOException {
+        return context.blocks().visitBlocks(segment.file(), firstPage, pacer, block -> {
+            for (PackedBlocks.Item item : PackedBlocks.listItems(segment, block)) {
+                for (GroupDecoder group : GroupDecoder.openGroups(item.groups(), texts)) {
+                    if (!visitor.visitGroup(BlockAddress.create(segment.id(), item.pageIndex()), group)) {
+                        return false;
+                    }
+                }
+            }
+            return true;
+        });
+    }
+
+    private ByteReader readGroups(Segment segment, int pageIndex, KeyProbe probe) throws IOException {
+        if (segment.isRewritten()) {
+            return PackedBlocks.findGroups(context.blocks(), segment, pageIndex);
+        }
+        // A feed is read in ranges, whose records share blocks.
+        Block block = probe.isFeedKey()
+                ? context.blocks().readCachedBlock(segment.file(), pageIndex)
+                : context.blocks().readBlock(segment.file(), pageIndex);
+        return block.openContent();
+    }
+
+    interface GroupVisitor {
         boolean visitGroup(long address, GroupDecoder group) throws IOException;
     }
 }

@@ -9,11 +9,12 @@ import com.nivaro.velocity.storage.history.segment.block.BlockFile;
  *
  * @param streamId 0 unless {@code kind} is per stream
  * @param highestTime the highest event or conflict time of its events or answers, or the highest source offset of its outbox blocks
- * @param createdTime the log time of its first append
+ * @param createdTime the log time of its first append. For events it is {@link #UNKNOWN_TIME} after a migration or a
+ *     shortened retention, and after a search for expired events it is a lower bound of the times that had not expired.
  * @param appendedTime the log time of its last append, which no answer's {@code as_of} exceeds
  * @param startOffset its first versions of events have log offsets from here to below {@code endOffset}
- * @param dictionaryId the dictionary of a segment of events
- * @param firstBlockNumber the number of its first page among the segments of that dictionary
+ * @param dictionaryId the dictionary of a segment of events, unless it has been rewritten
+ * @param firstBlockNumber the number of its first page among the segments of that dictionary. A rewritten segment has its number of block addresses here.
  */
 public record Segment(
         BlockFile file,
@@ -28,6 +29,8 @@ public record Segment(
         long endOffset,
         long dictionaryId,
         int firstBlockNumber) {
+    public static final long UNKNOWN_TIME = 0;
+
     static final String FILE_PREFIX = "segment";
 
     /** No file has this id. */
@@ -55,7 +58,28 @@ public record Segment(
 
     /** Returns the number of its block addresses that are in use. */
     public int pageCount() {
-        return file.getEndPage();
+        return isRewritten() ? firstBlockNumber : file.getEndPage();
+    }
+
+    /** Returns whether the file has the format of {@link PackedBlocks}. */
+    public boolean isRewritten() {
+        return file.generation() > 0;
+    }
+
+    public Segment withCreatedTime(long time) {
+        return new Segment(
+                file,
+                kind,
+                streamId,
+                isSealed,
+                recordCount,
+                highestTime,
+                time,
+                appendedTime,
+                startOffset,
+                endOffset,
+                dictionaryId,
+                firstBlockNumber);
     }
 
     public long byteCount() {
@@ -94,6 +118,22 @@ public record Segment(
                 endOffset,
                 dictionaryId,
                 firstBlockNumber);
+    }
+
+    Segment withRewrittenFile(BlockFile newFile, long newRecordCount) {
+        return new Segment(
+                newFile,
+                kind,
+                streamId,
+                true,
+                newRecordCount,
+                highestTime,
+                createdTime,
+                appendedTime,
+                startOffset,
+                endOffset,
+                NO_DICTIONARY,
+                pageCount());
     }
 
     Segment withRecords(long addedCount, long addedTime, long logTime, long newEndOffset) {

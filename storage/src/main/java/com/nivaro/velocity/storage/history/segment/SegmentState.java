@@ -67,8 +67,7 @@ public record SegmentState(
 
     public boolean isLive(long address) {
         Segment segment = findSegment(BlockAddress.getSegmentId(address));
-        return segment != null
-                && BlockAddress.getPageIndex(address) < segment.file().getEndPage();
+        return segment != null && BlockAddress.getPageIndex(address) < segment.pageCount();
     }
 
     /** Returns whether the segment of {@code address} has been dropped. That is false for a segment of a later state. */
@@ -108,7 +107,8 @@ public record SegmentState(
             boolean hasDictionary = findDictionary(segment.dictionaryId()) != null;
             if (segment.id() <= previousId
                     || segment.id() >= nextFileId
-                    || hasDictionary != (segment.kind() == SegmentKind.EVENTS)
+                    || hasDictionary != (segment.kind() == SegmentKind.EVENTS && !segment.isRewritten())
+                    || (segment.isRewritten() && !segment.isSealed())
                     || segment.file().pageCount() >= 1 << BlockAddress.PAGE_BITS
                     || segment.getEndBlockNumber() < 0) {
                 throw new MalformedDataException(

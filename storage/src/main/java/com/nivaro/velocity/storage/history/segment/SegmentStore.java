@@ -8,7 +8,9 @@ import com.nivaro.velocity.storage.history.segment.dictionary.DictionaryState;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -92,6 +94,26 @@ public final class SegmentStore implements Closeable {
         return prepared;
     }
 
+    /** Replaces each segment by the result of {@code replacement}, which has the same id. A change retires its dictionary. */
+    public SegmentState prepareReplacement(UnaryOperator<Segment> replacement, Pacer pacer) throws IOException {
+        return prepareChange(pacer, draft -> draft.replaceSegments(replacement));
+    }
+
+    /**
+     * Returns the replacement of a sealed segment of events, which lacks the rows through {@code expiredTime}. It writes and
+     * syncs the empty {@code target} only if there are such rows. Thread-safe; it changes no state.
+     */
+    public Segment rewriteSegment(
+            Segment source, BlockFile target, long expiredTime, Pacer pacer, BooleanSupplier isCancelled)
+            throws IOException {
+        return readUnlessDropped(
+                published,
+                source,
+                source,
+                records -> new SegmentRewriter(context, records, source, expiredTime, pacer, isCancelled)
+                        .rewriteSegment(target));
+    }
+
     /**
      * Returns to the published state, so that the next prepare overwrites what has been prepared. Call it only if no
      * manifest on disk can have a prepared state.
@@ -136,11 +158,15 @@ public final class SegmentStore implements Closeable {
         SegmentState state = published;
         Segment segment = state.findSegment(BlockAddress.getSegmentId(address));
         int pageIndex = BlockAddress.getPageIndex(address);
-        if (segment == null || pageIndex >= segment.file().getEndPage()) {
+        if (segment == null || pageIndex >= segment.pageCount()) {
             return null;
         }
-        return this.<byte @Nullable []>readUnlessDropped(
-                state, segment, null, records -> records.findValue(segment, pageIndex, key));
+        try {
+            return this.<byte @Nullable []>readUnlessDropped(
+                    state, segment, null, records -> records.findValue(segment, pageIndex, key));
+        } catch (RewrittenSegmentException _) {
+            return findValue(address, key);
+        }
     }
 
     /** Visits the first version of each event of a stream whose log offset is at least {@code fromOffset}, in log order. It skips the segments that have no time after {@code cutoffTime}. */
@@ -170,7 +196,7 @@ public final class SegmentStore implements Closeable {
     /**
      * Visits the first versions of the events of a {@code text} primary key in the prepared state, newest first. Only the
      * writing thread may call it. It takes a read for each block, and reads each dictionary that is not in
-     * memory and the blocks that were written after a dictionary without the key became full.
+     * memory and the blocks that were written after a dictionary without the key became full. It omits rewritten segments.
      */
     public void listKeyEvents(int streamId, byte[] primaryKey, RecordVisitor visitor) throws IOException {
         for (DictionaryState dictionary : prepared.dictionaries().reversed()) {
@@ -216,10 +242,23 @@ public final class SegmentStore implements Closeable {
         try {
             return read.readFrom(new RecordReader(context, state));
         } catch (DamagedStoreException damage) {
-            if (published.findSegment(segment.id()) == null) {
+            Segment current = published.findSegment(segment.id());
+            if (current == null) {
                 return droppedResult;
             }
+            if (current.file().generation() != segment.file().generation()) {
+                throw new RewrittenSegmentException(segment);
+            }
             throw damage;
+        }
+    }
+
+    /** Is no damage: the read may be repeated from its start. */
+    private static final class RewrittenSegmentException extends IOException {
+        private static final long serialVersionUID = 1;
+
+        RewrittenSegmentException(Segment segment) {
+            super(segment.file().getName() + " was rewritten while it was read");
         }
     }
 }

@@ -14,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -127,6 +130,28 @@ final class StateDraft implements Closeable {
                         (_, state) -> state.isRetired() ? state : state.withPhase(DictionaryState.Phase.EXPIRING));
             }
         }
+        dropUnusedDictionaries();
+    }
+
+    /** Retires the dictionary of each changed segment, so that no later segment keeps its expired texts. */
+    void replaceSegments(UnaryOperator<Segment> replacement) throws IOException {
+        Set<Long> dictionaryIds = new TreeSet<>();
+        for (Segment segment : List.copyOf(segments.values())) {
+            Segment next = replacement.apply(segment);
+            if (!next.equals(segment)) {
+                putSegment(next);
+                dictionaryIds.add(segment.dictionaryId());
+            }
+        }
+        for (long id : dictionaryIds) {
+            if (id != Segment.NO_DICTIONARY && !getDictionary(id).isRetired()) {
+                retireDictionary(id);
+            }
+        }
+        dropUnusedDictionaries();
+    }
+
+    private void dropUnusedDictionaries() {
         dictionaries
                 .keySet()
                 .retainAll(segments.values().stream().map(Segment::dictionaryId).collect(Collectors.toSet()));
@@ -175,6 +200,7 @@ final class StateDraft implements Closeable {
         if (kind == SegmentKind.EVENTS) {
             Segment last = findLastSegment(kind, streamId);
             if (last != null
+                    && !last.isRewritten()
                     && getDictionary(last.dictionaryId()).canContinue()
                     && last.getEndBlockNumber() < MAX_BLOCK_NUMBER) {
                 dictionaryId = last.dictionaryId();

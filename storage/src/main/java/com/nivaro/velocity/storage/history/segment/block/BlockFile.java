@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * The committed content of a file: {@code pageCount} pages on disk, and the last block while it is incomplete. That block
  * is kept in the manifest, so a small append neither wastes nor rewrites a page. Its index is {@code pageCount}.
  *
- * @param generation counts the rewrites of the file that have kept its block addresses
+ * @param generation is 0, and rises with each rewrite of the file
  * @param salt is part of each checksum, so the pages of another file are never accepted
  * @param contentHash combines the checksums of the pages. Two replicas can continue one file differently, with one salt.
  * @param tail the content of the incomplete block, which is never modified
@@ -26,6 +26,11 @@ public record BlockFile(
         byte[] tail) {
     public static BlockFile createEmpty(String prefix, long id, long salt) {
         return new BlockFile(prefix, id, 0, salt, 0, 0, 0, new byte[0]);
+    }
+
+    /** Returns an empty file that can replace this one. */
+    public BlockFile createSuccessor(int newGeneration, long newSalt) {
+        return new BlockFile(prefix, id, newGeneration, newSalt, 0, 0, 0, new byte[0]);
     }
 
     public static BlockFile read(String prefix, ByteReader reader) {

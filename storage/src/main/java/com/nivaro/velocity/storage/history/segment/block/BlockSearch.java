@@ -1,6 +1,7 @@
 package com.nivaro.velocity.storage.history.segment.block;
 
 import java.io.IOException;
+import java.util.function.ToLongFunction;
 
 /** Finds a block by its sort key, in a few reads if the keys rise evenly and in a logarithmic number otherwise. */
 public final class BlockSearch {
@@ -21,6 +22,18 @@ public final class BlockSearch {
      */
     public static Block findBlock(BlockReader reader, BlockFile file, Range range, long key, EndKeyFunction endKeys)
             throws IOException {
+        return findBlock(reader, file, range, key, Block::sortKey, endKeys);
+    }
+
+    /** The same for another rising key, of which {@code startKeys} returns a block's first. */
+    public static Block findBlock(
+            BlockReader reader,
+            BlockFile file,
+            Range range,
+            long key,
+            ToLongFunction<Block> startKeys,
+            EndKeyFunction endKeys)
+            throws IOException {
         int lowPage = range.startPage;
         int highPage = Math.min(range.endPage, file.getEndPage());
         long lowKey = range.startKey;
@@ -32,9 +45,10 @@ public final class BlockSearch {
                     : 0.5;
             Block block = reader.readBlock(
                     file, Math.clamp(lowPage + (long) (fraction * (highPage - lowPage)), lowPage, highPage - 1));
-            if (block.sortKey() > key) {
+            long startKey = startKeys.applyAsLong(block);
+            if (startKey > key) {
                 highPage = block.pageIndex();
-                highKey = block.sortKey();
+                highKey = startKey;
                 continue;
             }
             candidate = block;

@@ -119,6 +119,11 @@ public final class RowBuffer {
         return fittingCount;
     }
 
+    /** Writes all rows, of which there must be one and none may have been written, as a group of any size. */
+    public void writeSingleGroup(ByteWriter output) {
+        writeMeasuredGroup(rowCount, measureGroup(rowCount), output);
+    }
+
     public void clearRows() {
         for (ValueList list : lists) {
             list.removeRows(0);

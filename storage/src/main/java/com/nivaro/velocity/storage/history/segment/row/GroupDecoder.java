@@ -78,6 +78,16 @@ public final class GroupDecoder {
         return offsets.getNumber(row);
     }
 
+    /** Returns the higher of an event's time and its conflict time, or {@link Long#MAX_VALUE} for a row of unknown form. */
+    public long getExpiryTime(int row) {
+        if (rawKeys.hasValue(row)) {
+            return Long.MAX_VALUE;
+        }
+        long time = getTime(row);
+        ColumnReader conflictDelays = group.getColumn(ColumnIds.CONFLICT_DELAY);
+        return conflictDelays.hasValue(row) ? Math.max(time, time + conflictDelays.getNumber(row)) : time;
+    }
+
     /** Returns {@link Dictionary#NO_ORDINAL} if the primary key is stored inline. */
     public long getKeyOrdinal(int row) {
         return primaryKeys.ordinals.hasValue(row) ? primaryKeys.ordinals.getNumber(row) : Dictionary.NO_ORDINAL;

@@ -1,0 +1,61 @@
+package com.nivaro.velocity.storage.history.segment;
+
+import com.nivaro.velocity.protocol.codec.ByteReader;
+import com.nivaro.velocity.protocol.codec.ByteWriter;
+import com.nivaro.velocity.storage.history.segment.block.Block;
+import com.nivaro.velocity.storage.history.segment.block.BlockReader;
+import com.nivaro.velocity.storage.history.segment.block.BlockSearch;
+import com.nivaro.velocity.storage.history.segment.block.BlockWriter;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The format of a rewritten segment, which keeps the block addresses that the index has. Each of its blocks packs the
+ * groups that remain of one or more original blocks, each as the {@code var} original page index, a {@code var} length and the groups.
+ * The first has the original index 0, even if it is empty.
+ */
+final class PackedBlocks {
+    /** The groups at the block address with {@code pageIndex}. */
+    record Item(int pageIndex, ByteReader groups) {}
+
+    private PackedBlocks() {}
+
+    static void appendItem(BlockWriter writer, long sortKey, int pageIndex, ByteWriter groups) throws IOException {
+        if (pageIndex == 0 || !groups.isEmpty()) {
+            ByteWriter item = new ByteWriter().writeVarLong(pageIndex).writeSizedBytes(groups.toByteArray());
+            writer.appendItem(sortKey, item.getArray(), 0, item.getSize());
+        }
+    }
+
+    /** A block of a segment that has not been rewritten is one item. */
+    static List<Item> listItems(Segment segment, Block block) {
+        ByteReader content = block.openContent();
+        if (!segment.isRewritten()) {
+            return List.of(new Item(block.pageIndex(), content));
+        }
+        List<Item> items = new ArrayList<>();
+        while (content.hasRemaining()) {
+            int pageIndex = content.readVarInt();
+            int length = content.readVarInt();
+            items.add(new Item(pageIndex, new ByteReader(block.array(), content.skipBytes(length), length)));
+        }
+        return items;
+    }
+
+    /** Returns the groups of a rewritten segment at {@code pageIndex}, which may be none. */
+    static ByteReader findGroups(BlockReader reader, Segment segment, int pageIndex) throws IOException {
+        Block found = BlockSearch.findBlock(
+                reader,
+                segment.file(),
+                new BlockSearch.Range(0, segment.file().getEndPage(), 0, segment.pageCount()),
+                pageIndex,
+                block -> block.openContent().readVarInt(),
+                block -> listItems(segment, block).getLast().pageIndex() + 1L);
+        return listItems(segment, found).stream()
+                .filter(item -> item.pageIndex() == pageIndex)
+                .map(Item::groups)
+                .findFirst()
+                .orElseGet(ByteReader::new);
+    }
+}
