@@ -1,6 +1,6 @@
 # Short pauses kept a long one from being forgotten
 
-- **Found** while examining the fault suite's failures on two CPUs. It was not shown to be their cause.
+- **Found** while examining nodes that are short of CPU.
 - **How it showed.** A node counts [a pause](writes-logged-after-their-timeout.md) against the timeouts of the writes that it reads next. After one pause of 3 s, a node that was short of CPU went on refusing those with a shorter timeout.
 - **Cause.** In `PauseDetector`, each short pause renewed the length of the last long one, without a limit.
 - **Fix.** Renewals end after four times the usual period, which is at most 2 s.
