@@ -162,8 +162,9 @@ public final class LoadRun implements AutoCloseable {
         return interval;
     }
 
-    /** Ends the traffic early. The report then verifies it as usual, but its rates and gaps are meaningless. */
+    /** Ends the traffic and the measurement early. */
     public void stopTraffic() {
+        dispatcher.gaps().endMeasurement(context.clock().getNanos());
         senderThreads.forEach(Thread::interrupt);
     }
 

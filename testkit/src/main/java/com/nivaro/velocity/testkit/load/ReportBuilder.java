@@ -46,7 +46,7 @@ public final class ReportBuilder {
         Workload workload = context.workload();
         ViolationLog violations = context.history().getViolations();
         long startNanos = workload.getMeasurementStartNanos();
-        double durationSeconds = workload.duration().toNanos() / 1e9;
+        double durationSeconds = dispatcher.gaps().getDurationNanos() / 1e9;
         Latency authorization = summarizeSeries(zones, Series.getAuthorizations());
         Map<String, Latency> authorizationByZone =
                 summarizeZones(dispatcher.clients().getZones(), zones);

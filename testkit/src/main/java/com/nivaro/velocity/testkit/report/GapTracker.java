@@ -19,7 +19,7 @@ public final class GapTracker {
     private static final int START_BITS = 28;
 
     private final long startNanos;
-    private final long endNanos;
+    private volatile long endNanos;
     private final AtomicLongArray latestNanosByPartition;
     private final AtomicLongArray packedGapByPartition;
     private final AtomicLongArray intervalGapNanosByPartition;
@@ -32,6 +32,17 @@ public final class GapTracker {
         latestNanosByPartition = new AtomicLongArray(partitionCount);
         intervalGapNanosByPartition = new AtomicLongArray(partitionCount);
         packedGapByPartition = new AtomicLongArray(partitionCount);
+    }
+
+    /** Ends the measurement at {@code nowNanos}, unless it has ended. Its duration stays positive. */
+    public void endMeasurement(long nowNanos) {
+        if (nowNanos < endNanos) {
+            endNanos = Math.max(nowNanos, startNanos + 1);
+        }
+    }
+
+    public long getDurationNanos() {
+        return endNanos - startNanos;
     }
 
     public void recordAcknowledgement(int partition, long nowNanos) {

@@ -35,6 +35,16 @@ class MetricsTest {
     }
 
     @Test
+    void countsNoGapAfterAnEarlyEndOfTheTraffic() {
+        GapTracker gaps = new GapTracker(1, SECOND, 600 * SECOND);
+        gaps.recordAcknowledgement(0, 2 * SECOND);
+        gaps.endMeasurement(5 * SECOND);
+        gaps.endMeasurement(9 * SECOND);
+        assertThat(gaps.findLongestGap()).isEqualTo(new GapTracker.Gap(0, 2 * SECOND, 3 * SECOND));
+        assertThat(gaps.getDurationNanos()).isEqualTo(4 * SECOND);
+    }
+
+    @Test
     void reportsTheAnswersDuringASurgeAndTheSecondsUntilLatencyStaysLow() {
         Workload workload =
                 Workload.load(null, Map.of("ramp_up", "0s", "warmup", "0s", "duration", "10s", "surge_duration", "2s"));
