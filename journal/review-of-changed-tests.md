@@ -47,4 +47,4 @@ A model that wrote none of the changes read, at commit `018ceca4` and without ru
 ## Since the review
 
 The copy now replaces a store with a missing or truncated segment or window file, `ClusterCreationTest` starts with all three markers again, and the expected failure of the wrong-time test asserts its first append.
-The other rows that are marked as weaker have had the suggested repairs too; [Loosened tests](loosened-tests.md) has the present state.
+The other rows that are marked as weaker have had the suggested repairs too, and `.ci/run` excludes no test. [Loosened tests](loosened-tests.md) has the present state.

@@ -44,7 +44,6 @@ class FaultSuiteTest {
 
     /** Comes last, so that its runs overlap with the other tests. */
     @Order(Order.DEFAULT + 1)
-    @Tag("all-fault-kinds")
     @ParameterizedTest
     @EnumSource
     void injectsEachKindOfFaultWithoutAViolation(FaultKind kind) throws InterruptedException, ExecutionException {

@@ -59,7 +59,7 @@ final class TlsTest {
     private static final String NODE_HOST = "127.0.0.1";
     private static final String OTHER_HOST_NAME = "other-host";
     private static final String RENEWED_NAME = "renewed";
-    private static final int EVENT_COUNT = 300;
+    private static final int EVENT_COUNT = 2000;
     private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     @TempDir

@@ -23,6 +23,7 @@ import com.nivaro.velocity.storage.checkpoint.CheckpointStorage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -45,8 +46,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 @Tag("extended")
 class StoredStateTest {
     private static final long MINUTE = 60_000;
-    private static final int STEP_COUNT = 900;
+    private static final int STEP_COUNT = 1200;
     private static final int CARD_COUNT = 5;
+    private static final int FEED_PAGE_LIMIT = 20;
     private static final int ID_COUNT = 300;
     private static final List<String> RETENTIONS =
             List.of("", "retention: 30s", "retention: 2m", "retention: 5m", "retention: 6m", "retention: 20m");
@@ -277,13 +279,44 @@ class StoredStateTest {
             compareRead(FrameType.READ_STATE, writeCard(new ByteWriter().writeVarLong(0)));
             compareRead(FrameType.READ_EVENT, writeCard(writeId(new ByteWriter().writeVarLong(0))));
         }
-        compareRead(
-                FrameType.READ_OUTCOME_FEED,
-                new ByteWriter()
-                        .writeVarLong(0)
-                        .writeVarLong(random.nextInt(1 + log.size() / 2))
-                        .writeVarLong(20)
-                        .writeBoolean(true));
+        compareFeedPages(random.nextInt(1 + log.size() / 2));
+    }
+
+    /**
+     * A restart forgets the ranges of expired outcomes that reads have found. Two empty pages may therefore skip different
+     * numbers of them, but must lead to the same next page.
+     */
+    private void compareFeedPages(long skipCount) {
+        byte[] expected = readFeedPage(reference, skipCount, FEED_PAGE_LIMIT);
+        byte[] actual = readFeedPage(replica, skipCount, FEED_PAGE_LIMIT);
+        if (expected[0] == 0 && actual[0] == 0) {
+            long nextSkipCount = skipExpiredOutcomes(reference, skipCount, expected);
+            assertThat(skipExpiredOutcomes(replica, skipCount, actual)).isEqualTo(nextSkipCount);
+            expected = readFeedPage(reference, nextSkipCount, FEED_PAGE_LIMIT);
+            actual = readFeedPage(replica, nextSkipCount, FEED_PAGE_LIMIT);
+        }
+        assertThat(actual).as("feed after entry %s", log.size() - 1).isEqualTo(expected);
+    }
+
+    /** Follows {@code firstPage}, which was read at {@code firstSkipCount}, to the next outcome or the end of the feed. */
+    private long skipExpiredOutcomes(PartitionState state, long firstSkipCount, byte[] firstPage) {
+        int endPageBytes = readFeedPage(state, log.size(), 1).length;
+        long skipCount = firstSkipCount;
+        byte[] page = firstPage;
+        while (page[0] == 0 && page.length > endPageBytes) {
+            skipCount += new ByteReader(Arrays.copyOfRange(page, endPageBytes, page.length)).readVarLong();
+            page = readFeedPage(state, skipCount, 1);
+        }
+        return skipCount;
+    }
+
+    private byte[] readFeedPage(PartitionState state, long skipCount, int limit) {
+        ByteWriter body = new ByteWriter()
+                .writeVarLong(0)
+                .writeVarLong(skipCount)
+                .writeVarLong(limit)
+                .writeBoolean(true);
+        return executeRead(state, FrameType.READ_OUTCOME_FEED, body.toByteArray());
     }
 
     private ByteReader compareRead(FrameType type, ByteWriter body) {

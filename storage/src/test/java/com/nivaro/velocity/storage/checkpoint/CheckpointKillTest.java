@@ -7,8 +7,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Random;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("extended")
 class CheckpointKillTest {
@@ -25,8 +26,9 @@ class CheckpointKillTest {
         }
     }
 
-    @Test
-    void recoversWholeCheckpointAfterKill(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {60_000_000, 400_000_000})
+    void recoversWholeCheckpointAfterKill(int maxDelayNanos, @TempDir Path directory) throws Exception {
         var random = new Random(1);
         for (int round = 0; round < Integer.getInteger("velocity.killRounds", 4); round++) {
             Process process = StoreFixture.createProcess(CheckpointKillTest.class, directory)
@@ -34,7 +36,7 @@ class CheckpointKillTest {
             long durableIndex;
             try (var output = process.inputReader()) {
                 durableIndex = Long.parseLong(output.readLine());
-                Thread.sleep(Duration.ofNanos(random.nextInt(400_000_000)));
+                Thread.sleep(Duration.ofNanos(random.nextInt(maxDelayNanos)));
             } finally {
                 process.destroyForcibly().waitFor();
             }

@@ -11,7 +11,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -25,7 +24,7 @@ class StoreFailureTest {
     /** Writes checkpoints until a segment exceeds a file size limit, which acts as a quota, and then lifts the limit. */
     public static void main(String[] arguments) throws Exception {
         try (var fixture = new StoreFixture(Path.of(arguments[0]), 100)) {
-            limitFileSize("65536:");
+            limitFileSize(arguments[1] + ":");
             assertThatThrownBy(() -> fixture.writeCheckpointsThrough(2_000))
                     .hasMessageContaining("segment-")
                     .matches(failure -> IoErrorKind.classifyFailure(failure) == IoErrorKind.NO_SPACE);
@@ -40,13 +39,14 @@ class StoreFailureTest {
         }
     }
 
-    @Test
+    @ParameterizedTest
+    @ValueSource(ints = {16 << 10, 64 << 10})
     @Tag("extended")
-    void writesCheckpointsAgainOnceAQuotaIsLifted() throws Exception {
+    void writesCheckpointsAgainOnceAQuotaIsLifted(int limitBytes) throws Exception {
         assumeTrue(Files.exists(LIMIT_PROGRAM));
-        Process process = StoreFixture.createProcess(StoreFailureTest.class, directory)
-                .redirectErrorStream(true)
-                .start();
+        ProcessBuilder builder = StoreFixture.createProcess(StoreFailureTest.class, directory);
+        builder.command().add(String.valueOf(limitBytes));
+        Process process = builder.redirectErrorStream(true).start();
         List<String> output = process.inputReader().readAllLines();
         assertThat(process.waitFor()).as(String.join("\n", output)).isZero();
     }
