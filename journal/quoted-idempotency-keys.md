@@ -31,8 +31,7 @@ Only the owner's choice of a command changes, so no feature level is needed. Eve
 ## What remains
 
 - If 0.1.0 and 0.2.0 both ran after a backup of 0.1.0, they gave one request two ids, and the backup cannot say which of them made a lost decision. Its restore uses the ids of 0.1.0.
-- A key that an earlier release bound with quotes can be used again without them **for another primary key or stream**, by a client that makes no lookup of the binding: one
-  of 0.1.0 or 0.2.0, or any client of a cluster that 0.2.0 created. The two bindings are in different partitions, so the node would have to make that lookup itself.
+- A key that an earlier release bound with quotes could be used again without them for another primary key, until [a later fix](quoted-key-for-another-card.md).
 
 ## Tests
 

@@ -192,7 +192,12 @@ final class DecisionCalls {
         });
     }
 
-    private static boolean isWithinSizeLimit(String idempotencyKey) {
+    static CompletableFuture<Boolean> isBound(Call call, String idempotencyKey) {
+        return findBinding(call, idempotencyKey, ReadOptions.DEFAULTS)
+                .thenApply(binding -> binding.keyPartition.isPresent());
+    }
+
+    static boolean isWithinSizeLimit(String idempotencyKey) {
         return idempotencyKey.getBytes(StandardCharsets.UTF_8).length <= Limits.MAX_KEY_BYTES;
     }
 

@@ -8,12 +8,15 @@ import com.nivaro.velocity.client.internal.codec.StreamCodec;
 import com.nivaro.velocity.client.internal.routing.PartitionRoute;
 import com.nivaro.velocity.client.internal.routing.Request;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.NodeAddress;
+import com.nivaro.velocity.protocol.PackedText;
 import com.nivaro.velocity.protocol.VelocityException;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
 import com.nivaro.velocity.protocol.frame.FrameType;
 import com.nivaro.velocity.protocol.frame.ReadBounds;
 import com.nivaro.velocity.protocol.frame.UnroutedRequest;
+import com.nivaro.velocity.protocol.input.IdempotencyKeys;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
@@ -47,11 +50,7 @@ public final class RequestRouter {
      */
     public CompletableFuture<RoutedAnswer> routeRequest(
             FrameType type, ByteReader body, long schemaVersion, int pinnedNodeId, long deadlineNanos) {
-        ClusterMetadata cluster = submitter.getMetadata();
-        if (cluster == null || cluster.getSchema().getWireVersion() < schemaVersion) {
-            throw new VelocityException(
-                    ErrorCode.NO_QUORUM, "the node has not loaded schema version=%s yet".formatted(schemaVersion));
-        }
+        ClusterMetadata cluster = getMetadata(schemaVersion);
         UnroutedRequest request = new UnroutedRequest(
                 type,
                 body,
@@ -97,6 +96,47 @@ public final class RequestRouter {
         ByteWriter encodedKey = new ByteWriter();
         stream.writeKeyValue(encodedKey, stream.getKeyIndex(keyName), keyValue);
         return cluster.findPartition(encodedKey, 0);
+    }
+
+    /**
+     * Fails with {@link ErrorCode#IDENTITY_CONFLICT} if an earlier release has bound only the quoted spelling of the idempotency
+     * key in the decision {@code body} to another primary key. It binds nothing. The rest is as in {@link #routeRequest}.
+     */
+    public CompletableFuture<?> checkQuotedBinding(byte[] body, long schemaVersion, long deadlineNanos) {
+        ByteReader reader = new ByteReader(body);
+        ByteWriter quotedBody =
+                new ByteWriter().writeVarLong(reader.readVarInt()).writeVarLong(reader.readVarInt());
+        String key = PackedText.read(reader);
+        String quotedKey = IdempotencyKeys.addQuotes(key);
+        if (quotedKey.equals(key) || !DecisionCalls.isWithinSizeLimit(quotedKey)) {
+            return CompletableFuture.completedFuture(null);
+        }
+        PackedText.write(quotedBody, quotedKey);
+        quotedBody.writeBytes(reader.readBytes(reader.getRemaining()));
+        Call call = new Call(submitter, getMetadata(schemaVersion), deadlineNanos);
+        // If both spellings are bound, each keeps its own. Repeating a binding only compares its stream and primary
+        // key.
+        return DecisionCalls.isBound(call, quotedKey)
+                .thenCompose(isQuotedBound -> isQuotedBound
+                        ? DecisionCalls.isBound(call, key).thenApply(isUnquotedBound -> !isUnquotedBound)
+                        : CompletableFuture.completedFuture(false))
+                .thenCompose(isOnlyQuotedBound -> isOnlyQuotedBound
+                        ? routeRequest(
+                                FrameType.BIND,
+                                new ByteReader(quotedBody.toByteArray()),
+                                schemaVersion,
+                                NodeAddress.NO_NODE,
+                                deadlineNanos)
+                        : CompletableFuture.completedFuture(null));
+    }
+
+    private ClusterMetadata getMetadata(long schemaVersion) {
+        ClusterMetadata cluster = submitter.getMetadata();
+        if (cluster == null || cluster.getSchema().getWireVersion() < schemaVersion) {
+            throw new VelocityException(
+                    ErrorCode.NO_QUORUM, "the node has not loaded schema version=%s yet".formatted(schemaVersion));
+        }
+        return cluster;
     }
 
     /** The last byte of the answer says whether the binding is new, as it also is if a lost attempt has created it. */

@@ -5,17 +5,17 @@ import static com.nivaro.velocity.protocol.frame.FrameType.DECIDE;
 import static com.nivaro.velocity.protocol.frame.FrameType.READ_OUTCOME;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.nivaro.velocity.checker.ExpectedToFail;
 import com.nivaro.velocity.processor.format.BindingRecord;
 import com.nivaro.velocity.processor.format.CommandType;
 import com.nivaro.velocity.processor.format.DecisionBody;
 import com.nivaro.velocity.processor.format.SizePrefix;
 import com.nivaro.velocity.processor.schema.Schema;
 import com.nivaro.velocity.protocol.ErrorCode;
+import com.nivaro.velocity.protocol.SchemaSource;
 import com.nivaro.velocity.protocol.codec.ByteReader;
 import com.nivaro.velocity.protocol.codec.ByteWriter;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -70,12 +70,13 @@ class KeySpellingTest {
     }
 
     @Test
-    @ExpectedToFail(message = "the unquoted key for another card")
-    void refusesTheUnquotedSpellingOfSuchAKeyForAnotherPrimaryKey() {
-        bindQuotedKey();
-        assertThat(catchThrowable(() -> replica.executeWrite(BIND, encodeRequest("k", "c2", 5), NOW)))
-                .as("the unquoted key for another card")
-                .isNotNull();
+    void asksForTheLookupOfQuotedKeysOnlyInAClusterOfAnEarlierRelease() {
+        SchemaSource text = SCHEMA.getSource().withoutCompiled();
+        assertThat(SCHEMA.parseSuccessor(text, "next.yaml").mayHaveQuotedKeys()).isFalse();
+        assertThat(Schema.parseHistory(List.of(text))
+                        .parseSuccessor(text, "next.yaml")
+                        .mayHaveQuotedKeys())
+                .isTrue();
     }
 
     private void bindQuotedKey() {

@@ -242,8 +242,8 @@ public final class Node implements AutoCloseable {
         monitor.addCounterSource(transfers::addCounters);
         monitor.addCounterSource(storage::addCounters);
         monitor.addCounterSource(filters::addCounters);
-        if (security.getNodeCredential() != null) {
-            // Without credentials, every client has the hash keys.
+        if (security.getNodeCredential() != null || view.getSchema().mayHaveQuotedKeys()) {
+            // Otherwise every client has the hash keys, and none needs a lookup of quoted idempotency keys.
             VelocityClient client = VelocityClient.builder()
                     .servers(localServer)
                     .zone(self.zone())

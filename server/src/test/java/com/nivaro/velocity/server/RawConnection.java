@@ -36,7 +36,7 @@ public final class RawConnection {
     /** Returns the next response, positioned at its status. */
     public static ByteReader readResponse(Socket socket) throws IOException {
         ByteReader frame = readFrame(socket);
-        while (FrameType.read(frame) == FrameType.OWNER_CHANGED) {
+        while (FrameType.read(frame) != FrameType.RESPONSE) {
             frame = readFrame(socket);
         }
         frame.readVarLong();

@@ -35,7 +35,7 @@ public final class Schema {
         this.revision = revision;
         this.firstVersion = firstVersion == null ? this : firstVersion;
         List<StreamDefinition> streams = revision.serving().streams();
-        descriptor = new SchemaDescriptor(revision.version(), describeStreams(streams, this.firstVersion.source));
+        descriptor = new SchemaDescriptor(revision.version(), describeStreams(streams));
         awaitedKeys = revision.pending() == null
                 ? List.of()
                 : new Transition(streams, revision.getDeclared().streams()).listAwaitedKeys(revision.history());
@@ -203,6 +203,11 @@ public final class Schema {
         return revision.extension().namedStreamIds().contains(streamId);
     }
 
+    /** Returns whether an earlier release created the cluster, and so may have bound idempotency keys with quotes. */
+    public boolean mayHaveQuotedKeys() {
+        return firstVersion.revision.isFirstOfEarlierRelease();
+    }
+
     public boolean isPending() {
         return revision.pending() != null;
     }
@@ -281,18 +286,16 @@ public final class Schema {
     }
 
     /** Idempotency keys are shared by all streams, so a quoted one of any stream concerns every other. */
-    private static List<SchemaDescriptor.Stream> describeStreams(List<StreamDefinition> streams, SchemaSource first) {
-        List<SchemaDescriptor.Stream> described =
-                streams.stream().map(StreamDefinition::toDescriptor).toList();
-        boolean mayHaveQuotedKeys = described.stream().anyMatch(SchemaDescriptor.Stream::mayHaveQuotedKeys);
-        return described.stream()
-                .map(stream -> stream.withKeySpelling(mayHaveQuotedKeys, first.backfills()))
+    private List<SchemaDescriptor.Stream> describeStreams(List<StreamDefinition> streams) {
+        return streams.stream()
+                .map(stream ->
+                        stream.toDescriptor().withKeySpelling(mayHaveQuotedKeys(), firstVersion.source.backfills()))
                 .toList();
     }
 
     private static Schema createFirst(SchemaSource source, String sourceName, boolean isLegacy) {
         CompiledSchema compiled = SchemaCompiler.compileSchema(source.text(), sourceName, List.of(), isLegacy);
-        return createRevision(source, SchemaRevision.createFirst(compiled), null);
+        return createRevision(source, SchemaRevision.createFirst(compiled, isLegacy), null);
     }
 
     private static Schema createRevision(SchemaSource source, SchemaRevision revision, @Nullable Schema firstVersion) {

@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param version rises with each schema that an operator applies
  * @param number rises with each version, each switch to a pending version, and each rebuild of damaged columns
- * @param backfillNumber a partition that comes from an earlier revision than this backfills its incomplete columns
+ * @param backfillNumber a partition that comes from an earlier revision than this backfills its incomplete columns. None
+ *     precedes revision 1, so 0 and 1 have the same effect; see {@link #isFirstOfEarlierRelease}
  * @param rollbackVersion the last version that served with other declarations, or 0
  * @param pending the declarations of {@code version} while they do not serve yet, and otherwise null
  * @param nextNumber the number of a successor; it is not stored
@@ -58,16 +59,21 @@ record SchemaRevision(
         this(version, number, backfillNumber, rollbackVersion, serving, pending, history, extension, number + 1);
     }
 
-    static SchemaRevision createFirst(CompiledSchema declared) {
+    static SchemaRevision createFirst(CompiledSchema declared, boolean isOfEarlierRelease) {
         return new SchemaRevision(
                 1,
                 1,
-                0,
+                isOfEarlierRelease ? 0 : 1,
                 0,
                 declared,
                 null,
                 AggregateHistory.EMPTY.addRevision(1, declared.streams(), KeyDefinition::aggregates),
                 RevisionExtension.NONE);
+    }
+
+    /** Returns whether release 0.1.0 or 0.2.0 stored this first version. Metadata and backups of every format keep the mark. */
+    boolean isFirstOfEarlierRelease() {
+        return backfillNumber == 0;
     }
 
     SchemaRevision withNextNumber(long newNextNumber) {

@@ -108,8 +108,9 @@ public final class IncomingConnection {
     }
 
     private Caller authenticateCaller(ByteReader rest, String operation) {
+        String secret = rest.hasRemaining() ? rest.readString() : "";
         return context.security()
-                .authenticateCaller(rest.hasRemaining() ? rest.readString() : null, channel.remoteAddress(), operation);
+                .authenticateCaller(secret.isEmpty() ? null : secret, channel.remoteAddress(), operation);
     }
 
     private void sendLastFrame(ByteWriter frame) {

@@ -39,6 +39,10 @@ final class ClientConnection extends FrameHandler implements ClientSession {
 
     private final Shard shard;
     private final ClientConnections clients;
+
+    /** Whether the client looks up the quoted spelling of an idempotency key itself. */
+    private final boolean findsQuotedKeys;
+
     private FrameAuthorizer authorizer;
     private final Supplier<ByteWriter> responseBufferSupplier = this::beginResponse;
     private ByteWriter responses = new ByteWriter();
@@ -57,10 +61,16 @@ final class ClientConnection extends FrameHandler implements ClientSession {
     private boolean isContinuationQueued;
 
     ClientConnection(
-            Channel channel, FrameBuffer frames, Shard shard, ClientConnections clients, FrameAuthorizer authorizer) {
+            Channel channel,
+            FrameBuffer frames,
+            Shard shard,
+            ClientConnections clients,
+            FrameAuthorizer authorizer,
+            boolean findsQuotedKeys) {
         super(channel, frames, Limits.MAX_REQUEST_FRAME_BYTES);
         this.shard = shard;
         this.clients = clients;
+        this.findsQuotedKeys = findsQuotedKeys;
         this.authorizer = authorizer;
         channel.config().setWriteBufferWaterMark(PAUSE_LIMITS);
     }
@@ -137,6 +147,15 @@ final class ClientConnection extends FrameHandler implements ClientSession {
         if (!authorizer.authorizeRequest(frame, responseBufferSupplier)) {
             return;
         }
+        if (!findsQuotedKeys && clients.getSchema().mayHaveQuotedKeys() && QuotedKeyChecks.isBinding(frame)) {
+            clients.getQuotedKeyChecks().receiveBinding(this, frame);
+        } else {
+            dispatchRequest(frame);
+        }
+    }
+
+    /** Executes an authorized request. */
+    void dispatchRequest(ByteReader frame) {
         if (UnroutedRequest.isUnrouted(frame)) {
             clients.getUnroutedRequests().receiveRequest(this, frame);
         } else {

@@ -40,6 +40,7 @@ final class ClientConnections {
 
     private final InputScheduler inputScheduler = new InputScheduler();
     private final UnroutedRequests unroutedRequests;
+    private final QuotedKeyChecks quotedKeyChecks;
     private ClusterLayout layout;
     private volatile Schema schema;
     private long lossCount;
@@ -52,12 +53,14 @@ final class ClientConnections {
         lossCount = Math.max(context.view().getState().getLossCount(), LossCounts.getLossCount(schema.getRevision()));
         unroutedRequests =
                 new UnroutedRequests(context, () -> createDescriptor().getWireVersion());
+        quotedKeyChecks = new QuotedKeyChecks(context, () -> createDescriptor().getWireVersion());
     }
 
     /** Returns the handler for a client that has sent HELLO, and queues its WELCOME. */
-    ClientConnection addConnection(Channel channel, FrameBuffer frames, Shard shard, Caller caller) {
+    ClientConnection addConnection(
+            Channel channel, FrameBuffer frames, Shard shard, Caller caller, boolean findsQuotedKeys) {
         FrameAuthorizer authorizer = new FrameAuthorizer(context.security(), caller, schema.getDescriptor());
-        ClientConnection connection = new ClientConnection(channel, frames, shard, this, authorizer);
+        ClientConnection connection = new ClientConnection(channel, frames, shard, this, authorizer, findsQuotedKeys);
         connections.add(connection);
         channel.closeFuture().addListener(closed -> {
             connections.remove(connection);
@@ -80,6 +83,10 @@ final class ClientConnections {
 
     InputScheduler getInputScheduler() {
         return inputScheduler;
+    }
+
+    QuotedKeyChecks getQuotedKeyChecks() {
+        return quotedKeyChecks;
     }
 
     UnroutedRequests getUnroutedRequests() {

@@ -38,8 +38,10 @@ public record ShardRouter(
         switch (hello.role()) {
             case CLIENT -> {
                 Caller caller = connection.admitClient(rest);
+                boolean findsQuotedKeys = rest.hasRemaining() && rest.readByte() == 1;
                 connection.releaseChannel(
-                        CLIENT_READS_PER_ITERATION, (channel, frames) -> shard.adoptClient(channel, frames, caller));
+                        CLIENT_READS_PER_ITERATION,
+                        (channel, frames) -> shard.adoptClient(channel, frames, caller, findsQuotedKeys));
             }
             case PEER -> {
                 int nodeId = connection.authenticateNode(hello, rest);

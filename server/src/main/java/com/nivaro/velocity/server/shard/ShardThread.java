@@ -345,8 +345,9 @@ public final class ShardThread implements ShardHost {
         return replicaReports;
     }
 
-    void adoptClient(Channel channel, FrameBuffer frames, Caller caller) {
-        FrameHandler.adoptChannel(loop, channel, () -> clients.addConnection(channel, frames, getShard(), caller));
+    void adoptClient(Channel channel, FrameBuffer frames, Caller caller, boolean findsQuotedKeys) {
+        FrameHandler.adoptChannel(
+                loop, channel, () -> clients.addConnection(channel, frames, getShard(), caller, findsQuotedKeys));
     }
 
     void adoptPeer(Channel channel, FrameBuffer frames, int nodeId, int peerShardIndex) {

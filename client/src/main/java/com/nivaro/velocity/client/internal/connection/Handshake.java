@@ -43,9 +43,8 @@ public final class Handshake {
         }
         int prefixOffset = FrameType.HELLO.beginFrame(output);
         hello.write(output);
-        if (secret != null) {
-            output.writeString(secret);
-        }
+        // The flag says that this client looks up the quoted spelling of an idempotency key itself.
+        output.writeString(secret == null ? "" : secret).writeBoolean(true);
         output.endLengthPrefix(prefixOffset);
     }
 }
